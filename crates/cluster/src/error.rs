@@ -65,6 +65,11 @@ pub enum Stopped {
          run `allmend fsck`, which takes it again, and then mount again"
     )]
     ReservationLost,
+    #[error(
+        "this node has stopped: the disk has lost writes that it had confirmed, as if it had been put back to a \
+         snapshot; mount again to use it as it is now"
+    )]
+    RolledBack,
     #[error("this node has left the cluster")]
     Left,
     #[error("this node has stopped: {0}")]

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use allmend_device::Swap;
+use allmend_device::{Swap, Testimony};
 use allmend_env::{Alarm, Bug, failpoint, now, planted, random, reached};
 use allmend_format::slot::{Heartbeat, Writer};
 use allmend_format::view::lobby_sector;
@@ -81,16 +81,19 @@ impl Registrant {
         let sector = heartbeat.encode(self.superblock.volume, index);
         let is_swapped = match last.as_ref().filter(|(place, _)| writer.node.is_some() && *place == offset) {
             Some(_) if planted(Bug::RenewUnawares) => false,
-            Some((_, expected)) => match self.swap_heartbeat(offset, *expected, &sector).await {
-                // A sector that can no longer be read may still be written.
-                Err(Error::Disk(allmend_device::Error::Medium(_))) => false,
-                swapped => swapped.map(|()| true)?,
-            },
+            Some((_, expected)) => {
+                match self.swap_heartbeat(offset, *expected, &sector, heartbeat.count).await {
+                    // A sector that can no longer be read may still be written.
+                    Err(Error::Disk(allmend_device::Error::Medium(_))) => false,
+                    swapped => swapped.map(|()| true)?,
+                }
+            }
             None => false,
         };
         if !is_swapped {
             self.lease.doubt();
             self.disk.write(offset, Bytes::copy_from_slice(&sector)).await?;
+            self.note_durable(offset, heartbeat.count);
         }
         *last = Some((offset, sector));
         failpoint("cluster.heartbeat.after_write").await;
@@ -109,18 +112,37 @@ impl Registrant {
     }
 
     /// Puts `new` in this node's heartbeat sector. If that does not hold `expected`, the lease is in doubt.
-    async fn swap_heartbeat(&self, offset: u64, mut expected: Sector, new: &Sector) -> Result<()> {
+    async fn swap_heartbeat(
+        &self,
+        offset: u64,
+        mut expected: Sector,
+        new: &Sector,
+        count: u64,
+    ) -> Result<()> {
         while self.disk.compare_and_write(offset, &expected, new).await? == Swap::Miscompare {
             expected = self.disk.read(offset, SECTOR_BYTES).await?.as_chunks().0[0];
-            // A command that was sent twice miscompares against itself.
+            // A command that was sent twice miscompares against itself. What was only read need not be durable.
             if expected == *new {
-                break;
+                return Ok(());
+            }
+            // An array can put a disk back without ending a session, so no vetting need have seen it.
+            let witness = self.heartbeat_witness.borrow().clone();
+            if witness.is_some_and(|it| (it.testify)(&expected, it.durable.get()) == Testimony::RolledBack) {
+                return Err(Stopped::RolledBack.into());
             }
             reached("a heartbeat found that the last had been changed");
             self.lease.doubt();
             self.lease.cut_short();
         }
+        self.note_durable(offset, count);
         Ok(())
+    }
+
+    /// Notes that the disk has confirmed the heartbeat with this `count` at `offset`.
+    fn note_durable(&self, offset: u64, count: u64) {
+        if let Some(witness) = self.heartbeat_witness.borrow().as_ref().filter(|it| it.offset == offset) {
+            witness.durable.set(count);
+        }
     }
 
     /// Extends the lease as far as the last heartbeat and the view allow.

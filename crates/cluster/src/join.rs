@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use allmend_env::{failpoint, random, reached, sleep};
 use allmend_format::slot::{Control, Fencers, Tenant, Writer};
@@ -20,7 +21,7 @@ use crate::{Error, Replay, Result, exclusive, witness};
 
 /// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there.
 pub(crate) async fn take_slot(
-    me: &Registrant,
+    me: &Rc<Registrant>,
     address: SocketAddr,
     protocols: Protocols,
     replay: &Replay,
@@ -78,6 +79,7 @@ async fn give_up_slot(me: &Registrant) -> Result<()> {
         drop(me.last_heartbeat.lock().await);
         failpoint("cluster.leave.before_free").await;
         me.tenancy.take();
+        me.heartbeat_witness.take();
         let free = |control: &mut Control| {
             if control.tenant_if(node).is_some() {
                 control.generation += 1;
@@ -93,7 +95,7 @@ async fn give_up_slot(me: &Registrant) -> Result<()> {
 
 /// A joining node's search for a slot.
 struct Claim<'a> {
-    me: &'a Registrant,
+    me: &'a Rc<Registrant>,
     address: SocketAddr,
     protocols: Protocols,
     replay: &'a Replay,
@@ -234,6 +236,7 @@ impl Claim<'_> {
         }
         me.node.set(Some(control.node_in(slot)));
         me.tenancy.set(Some(witness::of_tenancy(me, control.node_in(slot))));
+        me.heartbeat_witness.replace(Some(witness::of_heartbeat(me, control.node_in(slot))));
         failpoint("cluster.join.after_claim").await;
         match me.beat().await {
             Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {

@@ -57,6 +57,8 @@ pub(crate) struct Registrant {
     pub node: Cell<Option<NodeId>>,
     /// Has the session heed that slot's control sector.
     pub tenancy: Cell<Option<Rc<Witness>>>,
+    /// And its heartbeat sector.
+    pub heartbeat_witness: RefCell<Option<Rc<Witness>>>,
     pub clock: WatchClock,
     pub lease: Lease,
     pub views: ViewStore,
@@ -111,6 +113,7 @@ impl Registrant {
             timing,
             node: Cell::default(),
             tenancy: Cell::default(),
+            heartbeat_witness: RefCell::default(),
             lease: Lease::default(),
             views,
             last_heartbeat: Mutex::default(),

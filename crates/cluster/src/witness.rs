@@ -1,16 +1,19 @@
-//! The sectors that show a registrant its own fence, even if the array has given it its key back.
+//! The sectors that show a registrant its own fence, even if the array has given it its key back, and that show a
+//! node that its disk has been put back to a snapshot.
 //!
 //! The session reads them before it trusts a new login. Each is heeded until it is dropped, which its owner must
 //! do before it changes that sector itself.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use allmend_device::{Testimony, Witness};
-use allmend_env::{Bug, planted};
-use allmend_format::slot::{Control, Fencers};
+use allmend_env::{Bug, planted, reached};
+use allmend_format::slot::{Control, Fencers, Heartbeat};
 use allmend_format::view::Head;
 use allmend_format::{InSector, NodeId, Sector};
 
+use crate::Stopped;
 use crate::registrant::Registrant;
 
 /// For the tenant of a slot. A fencer leaves its note there before it touches the key, so no fence is missed.
@@ -20,6 +23,29 @@ pub(crate) fn of_tenancy(me: &Registrant, node: NodeId) -> Rc<Witness> {
             control.tenant_if(node).is_some_and(|tenant| !tenant.fenced && tenant.fencers == Fencers::None)
         });
     heed(me, Witness { precedes_preemption: true, ..witness })
+}
+
+/// For the tenant of a slot too, which stops if its heartbeat has gone back. Its caches, its pools and its journal
+/// would all belong to a later state of the volume than the disk does.
+///
+/// A correct disk never shows that. Each heartbeat is durable when it is confirmed, none is sent while an earlier one
+/// can still land, and a mark keeps the count. Anything else in the sector, such as damage, proves nothing.
+pub(crate) fn of_heartbeat(me: &Rc<Registrant>, node: NodeId) -> Rc<Witness> {
+    let (owner, volume, key) = (Rc::downgrade(me), me.superblock.volume, me.key);
+    let testify = move |sector: &Sector, durable| match Heartbeat::decode(sector, volume, node.slot.0) {
+        Some(found) if found.key == key && found.count < durable => {
+            reached("the disk had been put back to an earlier state");
+            owner.upgrade().inspect(|me| me.stop(Stopped::RolledBack));
+            Testimony::RolledBack
+        }
+        None if durable > 0 => Testimony::Unclear,
+        _ => Testimony::Unfenced,
+    };
+    let offset = me.superblock.heartbeat_offset(node.slot);
+    heed(
+        me,
+        Witness { offset, testify: Box::new(testify), durable: Cell::new(0), precedes_preemption: false },
+    )
 }
 
 /// For the holder of the slot lock of `dead`, which passes to another before that one replays.
@@ -48,13 +74,13 @@ fn in_sector<T: InSector>(
     stands: impl Fn(T) -> bool + 'static,
 ) -> Witness {
     let volume = me.superblock.volume;
-    let testify = move |sector: &Sector| match T::decode(sector, volume, index).map(&stands) {
+    let testify = move |sector: &Sector, _| match T::decode(sector, volume, index).map(&stands) {
         Some(true) => Testimony::Unfenced,
         Some(false) => Testimony::Fenced,
         None if T::is_of_another_volume(sector, volume) => Testimony::Fenced,
         None => Testimony::Unclear,
     };
-    Witness { offset, testify: Box::new(testify), precedes_preemption: false }
+    Witness { offset, testify: Box::new(testify), durable: Cell::new(0), precedes_preemption: false }
 }
 
 fn heed(me: &Registrant, witness: Witness) -> Rc<Witness> {

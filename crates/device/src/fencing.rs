@@ -1,5 +1,6 @@
 //! Persistent reservations: the means by which the disk itself shuts out a node that was given up for dead.
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use async_trait::async_trait;
@@ -10,14 +11,16 @@ use crate::{Result, SECTOR_BYTES};
 pub struct Witness {
     /// Where it lies.
     pub offset: u64,
-    /// What its contents mean.
+    /// What its contents mean, given what `durable` was when the read was sent.
     pub testify: Box<Testify>,
+    /// For an owner that keeps writing the sector: the number of its last write that is known to be durable.
+    pub durable: Cell<u64>,
     /// Whether a fence shows there before the key is touched. If it shows none, a key that the array has lost may be
     /// registered again.
     pub precedes_preemption: bool,
 }
 
-type Testify = dyn Fn(&[u8; SECTOR_BYTES]) -> Testimony;
+type Testify = dyn Fn(&[u8; SECTOR_BYTES], u64) -> Testimony;
 
 /// What a [`Witness`] says.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -26,6 +29,8 @@ pub enum Testimony {
     Unfenced,
     /// A fence has begun, or is long over.
     Fenced,
+    /// It has lost a durable write, so the disk has been put back to an earlier state. That counts as a fence.
+    RolledBack,
     /// The sector is damaged, so the key alone decides.
     Unclear,
 }

@@ -3,6 +3,8 @@
 //! An array that restarts from an older copy of its registrations gives a fenced node its key back. The fence is
 //! also written on the volume, in sectors that the caller names: its *witnesses*. So a path carries nothing until
 //! it has read them since it last logged in, was registered, or stood still. That is *vetting* it.
+//!
+//! A witness can also show that the disk has been put back to a snapshot. The node then fences itself in the same way.
 
 use std::cell::Cell;
 use std::rc::{Rc, Weak};
@@ -10,6 +12,7 @@ use std::time::Duration;
 
 use allmend_device::{Testimony, Witness};
 use allmend_env::{reached, sleep};
+use futures::future::join_all;
 
 use crate::path::Path;
 use crate::queue::Request;
@@ -62,13 +65,20 @@ impl Session {
     /// What `witness` says, read on `path`. One that its owner has dropped meanwhile says nothing.
     async fn hear(&self, path: &Path, witness: &Weak<Witness>) -> Result<Testimony> {
         for _ in 0..READINGS_MAX {
-            let Some(offset) = witness.upgrade().map(|witness| witness.offset) else { break };
+            // Another path may write the sector while this one reads it. Only what was durable before must show.
+            let Some((offset, durable)) = witness.upgrade().map(|it| (it.offset, it.durable.get())) else {
+                break;
+            };
             let cdb = Cdb::on_sectors(op::READ_16, 0, offset / SECTOR_BYTES as u64, 1);
             let sector = match self.ask(path, Request::reading(cdb, SECTOR_BYTES)).await.result {
                 Err(Error::Closed) => return Err(Error::Closed),
                 sector => sector.unwrap_or_default(),
             };
-            match witness.upgrade().zip(sector.first_chunk()).map(|(it, sector)| (it.testify)(sector)) {
+            match witness
+                .upgrade()
+                .zip(sector.first_chunk())
+                .map(|(it, sector)| (it.testify)(sector, durable))
+            {
                 None | Some(Testimony::Unclear) => {}
                 Some(testimony) => return Ok(testimony),
             }
@@ -90,8 +100,13 @@ impl Session {
 
     /// Fences this session from within, if a witness tells of a fence.
     async fn vet(&self, path: &Path) -> Result<()> {
-        for witness in self.witnesses() {
-            if self.hear(path, &witness).await? == Testimony::Fenced {
+        let witnesses = self.witnesses();
+        for testimony in join_all(witnesses.iter().map(|witness| self.hear(path, witness))).await {
+            if testimony == Ok(Testimony::RolledBack) {
+                self.standing.replace(Standing::Fenced);
+                break;
+            }
+            if testimony? == Testimony::Fenced {
                 // A flush needs the same rights as a write, and does no harm if it has them.
                 let flush = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
                 if self.ask(path, flush).await.result.is_ok() {

@@ -5,10 +5,11 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use allmend_cluster::{Cluster, Config, Standing};
+use allmend_disk::Faults;
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{self, Host};
-use allmend_env::sleep;
-use allmend_format::Slot;
+use allmend_env::{random, sleep};
+use allmend_format::{SECTOR_BYTES, Slot};
 use futures::FutureExt;
 
 use crate::farm::{Farm, ms, pick, simulate, until};
@@ -106,5 +107,63 @@ fn a_node_without_its_disk_still_shows_a_new_member_that_it_lives() {
         farm.settle().await;
         until("it is back", || farm.all_see(farm.node(0).me(), Some(Standing::Active))).await;
         assert_eq!(farm.members(), [0, 1]);
+    });
+}
+
+/// A place that nothing else writes.
+const DATA: u64 = 1 << 39;
+
+#[test]
+fn a_node_writes_nothing_to_a_disk_that_was_put_back_to_a_snapshot() {
+    simulate(16, async || {
+        let farm = Farm::format_array(4, pick(&[1, 2])).await;
+        farm.mount_all([0]).await;
+        let (node, snapshot) = (farm.node(0), Snapshot::of(&farm));
+        sleep(ms(pick(&[250, 5000]))).await;
+        farm.disk.crash();
+        let disk = node.disk().clone();
+        let write = farm.host(0).spawn(async move { disk.write(DATA, vec![1; SECTOR_BYTES].into()).await });
+        snapshot.restart_from(&farm.disk);
+        assert_eq!(write.await, Err(allmend_iscsi::Error::Fenced));
+        assert_eq!(farm.disk.peek(DATA, SECTOR_BYTES), [0; SECTOR_BYTES]);
+        assert!(node.why_stopped().unwrap().to_string().contains("snapshot"));
+        farm.mount_all([0]).await;
+    });
+}
+
+#[test]
+fn if_no_connection_breaks_it_stops_at_its_next_heartbeat() {
+    simulate(8, async || {
+        let farm = Farm::start(4, 1).await;
+        let (node, snapshot) = (farm.node(0), Snapshot::of(&farm));
+        sleep(ms(1000)).await;
+        snapshot.put_on(&farm.disk);
+        assert!(until("it has stopped", || node.why_stopped().is_some()).await < ms(200));
+        assert!(node.why_stopped().unwrap().to_string().contains("snapshot"));
+    });
+}
+
+/// Reads are slower than heartbeats here, so one path's reading is often overtaken by a heartbeat on the other.
+#[test]
+fn nothing_that_a_correct_disk_does_is_taken_for_that() {
+    simulate(32, async || {
+        let farm = Farm::format_array(4, 2).await;
+        farm.chatter.set(None);
+        farm.mount_all([0]).await;
+        let faults = Faults { write_cache_us: 50_000, late_writes_ms: 300, ..Faults::nasty() };
+        farm.disk.set_faults(Faults { lost_answer_rate: 0.05, spike_rate: 0.1, spike_ms: 300, ..faults });
+        for _ in 0..30 {
+            sleep(ms(random() % 1000)).await;
+            match random() % 3 {
+                0 => farm.disk.restart(),
+                1 => sim::break_connections(farm.host(0), farm.disk.host()),
+                _ => {
+                    farm.host(0).pause();
+                    sleep(ms(600)).await;
+                    farm.host(0).resume();
+                }
+            }
+        }
+        assert_eq!(farm.node(0).why_stopped(), None);
     });
 }

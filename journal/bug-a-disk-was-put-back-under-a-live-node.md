@@ -1,0 +1,37 @@
+# A disk that was put back to a snapshot under a live node was destroyed
+
+## How it showed
+
+Found by an independent tester of the operator's tools, 4 times of 4. The disk was stopped, and its backup served at the same address while nodes were still mounted. They went on. Twenty new files destroyed 19 of the 20
+restored ones, whose blocks were free in the nodes' pools.
+
+## Cause
+
+A new login checked the serial number, the reservation and the node's control sector, which are all the same in the backup. The heartbeat found an older one in its sector, and wrote over it.
+
+## Fix
+
+The node's heartbeat sector is a witness too (`cluster/src/witness.rs`), so it is read before a path carries anything after a login or a pause. If it holds this node's key with a lower count than the disk has confirmed,
+the node writes nothing more and stops. A heartbeat that miscompares makes the same test, for an array that breaks no connection.
+
+A correct disk must never be taken for that:
+
+| What it does | Why that does not count |
+|---|---|
+| It loses its cache, or fails a write. | Only a heartbeat that was confirmed as durable raises the count. One that was merely read back does not. |
+| A write lands late. | No heartbeat is sent while an earlier one can still land. |
+| A read on one path is overtaken by a heartbeat on another. | The count is taken before the read is sent. |
+| A read is garbled, or the sector is bad. | What does not decode proves nothing. |
+| A guardian marks the heartbeat. | The mark keeps the count. |
+
+## Test
+
+`a_node_writes_nothing_to_a_disk_that_was_put_back_to_a_snapshot` and `if_no_connection_breaks_it_stops_at_its_next_heartbeat`, in `crates/cluster/tests/simulated/copies.rs`.
+`nothing_that_a_correct_disk_does_is_taken_for_that` guards the table.
+
+## Cost
+
+One more read at each login, beside the other.
+
+A disk that takes back confirmed writes breaks its contract, and not every such case can be seen. A snapshot that has the node's last heartbeat, so one from its last 0.1 s with the disk, passes for the present.
+If no connection breaks, the node writes for up to 0.1 s more. So unmount everywhere before a restore.
