@@ -212,6 +212,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`fsck` took a snapshot for mounted](bug-fsck-took-a-snapshot-for-mounted.md)
 - [After a blackout with a full table of registrations, nothing could mount](bug-full-table-of-registrations-locks-everybody-out.md)
 - [A garbled read made a sound volume count as damaged](bug-garbled-read-counts-as-damage.md)
+- [`allmend grow` fenced nodes that had been given longer](bug-grow-fenced-paused-nodes.md)
 - [An interrupted repair did not say what it had removed](bug-interrupted-repair-hides-loss.md)
 - [Space set aside past a file's size could not always be written](bug-keep-size-space-says-enospc.md)
 - [The kernel allowed some calls without asking the node](bug-kernel-allows-without-asking.md)

@@ -40,7 +40,7 @@ impl Args {
         if !allmend_fs::order_growth(&disk, self.slots).await? {
             let fs = Fs::mount(disk, Config::default())
                 .await
-                .context("no node answers, and mounting it failed")?;
+                .context("no node has it mounted, and mounting it failed")?;
             let grown = fs.grow(self.slots).await;
             grown.and(fs.unmount().await.map_err(Into::into))?;
         }

@@ -55,6 +55,7 @@ pub use fence::{Fenced, fence_by_order};
 pub use latest::Follower;
 pub use mend::{Mended, Mending};
 pub use mkfs::{check_can_fence, format_disk, take_blank_disk};
+pub use mounted::check_nobody_lives;
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
 pub use read_errors::{
     Patience, READ_PATIENCE, READ_PAUSE, Stretch, read_around_errors, read_sectors, read_steadily,

@@ -1,4 +1,4 @@
-//! Whether a node still has the volume mounted, which `fsck` and `mkfs` must know before they fence it.
+//! Whether a node still has the volume mounted, which `fsck`, `mkfs` and `grow` must know before they fence it.
 //!
 //! A tool is in no hurry, and what it does next cannot be undone. So a node that answers on its port is mounted,
 //! however long it has been without the disk. And a silent one gets the time that it was mounted with.
@@ -18,7 +18,7 @@ use futures::future::join_all;
 
 use crate::registrant::{Registrant, our_keys};
 use crate::silence::{Port, find_dead};
-use crate::{Error, Result, Timing, Visit, read_sectors};
+use crate::{Error, Result, Timing, Visit, read_sectors, slots};
 
 const KNOCK_TIME: Duration = Duration::from_secs(1);
 
@@ -48,6 +48,16 @@ pub(crate) async fn refuse_if_alive(me: &Registrant, slot: Slot, control: &Contr
         is_dead = is_dead => if is_dead? { return Ok(()) },
     }
     Err(mounted(node, control, tenant))
+}
+
+/// Fails with [`Error::Mounted`] if some slot has a tenant that lives. It only reads.
+pub async fn check_nobody_lives(disk: &Disk, superblock: &Superblock) -> Result<()> {
+    let controls = slots::read_all(disk, superblock, Duration::ZERO).await?;
+    let is_vacant = |control: &Control| control.tenant.as_ref().is_none_or(|tenant| tenant.fenced);
+    if controls.iter().all(|(_, control)| control.as_ref().is_some_and(is_vacant)) {
+        return Ok(());
+    }
+    refuse_if_anybody_lives(disk, superblock, Some(superblock)).await
 }
 
 /// Fails if anybody beats or answers. It is for a volume that is too damaged to be joined, and `superblock` is

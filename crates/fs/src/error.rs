@@ -154,6 +154,10 @@ pub enum VolumeError {
     Truncated,
     #[error("the growth did not finish: {0}; nothing is harmed, and `allmend grow` can be run again")]
     Unfinished(String),
+    #[error(
+        "the volume is mounted by {0}, and no node answers; run this on a machine that can reach the nodes"
+    )]
+    OutOfReach(String),
     #[error(transparent)]
     Growth(#[from] allmend_format::GrowthError),
     #[error(transparent)]

@@ -105,15 +105,33 @@ impl Fs {
     }
 }
 
-/// Has a mounted node grow the volume, which needs no free slot. False if none can be reached.
+/// Has a mounted node grow the volume, which needs no free slot. False if no node lives, and only then may the caller
+/// mount the volume to do it: it has neither the nodes' timeouts nor, perhaps, a way to them, so it would fence them
+/// or be fenced.
 pub async fn order_growth(disk: &Disk, slots: Option<u16>) -> Result<bool, VolumeError> {
     let superblock = read_superblock(disk).await?;
-    let status = allmend_cluster::status(disk, &superblock).await?;
+    if ask_any_node(disk, &superblock, slots).await? {
+        return Ok(true);
+    }
+    match allmend_cluster::check_nobody_lives(disk, &superblock).await {
+        Ok(()) => Ok(false),
+        // It may just have woken, or mounted.
+        Err(allmend_cluster::Error::Mounted(node)) => match ask_any_node(disk, &superblock, slots).await? {
+            true => Ok(true),
+            false => Err(VolumeError::OutOfReach(node)),
+        },
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// False if no node that is at work can be reached.
+async fn ask_any_node(disk: &Disk, superblock: &Superblock, slots: Option<u16>) -> Result<bool, VolumeError> {
+    let status = allmend_cluster::status(disk, superblock).await?;
     for slot in status.slots.iter().filter(|slot| slot.state == SlotState::Active) {
         let (node, Some(address)) = (slot.node(), slot.address) else {
             continue;
         };
-        let Ok(Ok(mut visit)) = timeout(CONNECT_PATIENCE, Visit::open(&superblock, node, address)).await
+        let Ok(Ok(mut visit)) = timeout(CONNECT_PATIENCE, Visit::open(superblock, node, address)).await
         else {
             continue;
         };

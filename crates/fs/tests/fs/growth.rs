@@ -315,6 +315,36 @@ fn a_visitor_can_order_a_growth_and_one_without_the_secret_is_not_heard() {
 }
 
 #[test]
+fn an_order_waits_for_a_paused_node_as_long_as_that_was_mounted_with() {
+    on_enlarged_disk((), async |rig| {
+        let mut config = allmend_fs::Config::default();
+        config.cluster.timing.fence_after = Duration::from_secs(60);
+        let node = rig.mount_with(config).await;
+        rig.disk.enlarge(DISK_BYTES);
+        node.host.pause();
+        let waking = async {
+            sleep(Duration::from_secs(20)).await;
+            node.host.resume();
+        };
+        let disk = connect(rig).await;
+        assert!(tokio::join!(allmend_fs::order_growth(&disk, Some(SLOTS)), waking).0.unwrap());
+        assert_eq!(superblock(rig).open_slots, SLOTS);
+    });
+}
+
+#[test]
+fn an_order_that_reaches_nobody_leaves_the_work_to_its_caller_only_once_all_are_dead() {
+    on_enlarged_disk((), async |rig| {
+        let (node, disk) = (rig.mount().await, connect(rig).await);
+        sim::cut(Host::current(), node.host);
+        let refusal = allmend_fs::order_growth(&disk, None).await.unwrap_err();
+        assert!(refusal.to_string().contains("reach the nodes"), "{refusal}");
+        rig.kill(&node);
+        assert!(!allmend_fs::order_growth(&disk, None).await.unwrap());
+    });
+}
+
+#[test]
 fn a_node_in_a_new_slot_is_recovered_although_the_superblock_is_damaged() {
     on_enlarged_disk("a damaged superblock", async |rig| {
         let ([survivor, _], frames) = two_nodes_with_files(rig).await;
