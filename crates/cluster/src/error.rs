@@ -46,6 +46,10 @@ pub enum Error {
          see to the disk, or stop every node and run `allmend fsck --repair`"
     )]
     Unreadable(u64),
+    #[error(
+        "the disk cannot write the list of members; see to the disk, or stop every node and run `allmend fsck --repair`"
+    )]
+    UnwritableView,
     #[error("cannot replay the journal of node {node}: {cause}")]
     Replay { node: NodeId, cause: String },
     #[error(transparent)]

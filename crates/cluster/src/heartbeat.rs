@@ -40,6 +40,9 @@ impl Registrant {
                         return self.stop(Stopped::Failed(error.to_string()));
                     }
                 }
+                _ if self.views.is_unwritable.get() => {
+                    return self.stop(Stopped::Failed(Error::UnwritableView.to_string()));
+                }
                 _ => patience = None,
             }
             match beat {

@@ -17,6 +17,7 @@ use allmend_format::{NodeId, Protocols, Slot};
 use crate::recovery::{Recovered, recover};
 use crate::registrant::Registrant;
 use crate::silence::{Silence, find_dead};
+use crate::slots::Reading;
 use crate::{Error, Replay, Result, exclusive, witness};
 
 /// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there.
@@ -99,7 +100,7 @@ struct Claim<'a> {
     address: SocketAddr,
     protocols: Protocols,
     replay: &'a Replay,
-    /// The slots whose heartbeat sectors could not be written, and the disk's errors.
+    /// The slots whose control or heartbeat sectors could not be written, and the disk's errors.
     unwritable: RefCell<BTreeMap<Slot, Error>>,
 }
 
@@ -230,7 +231,20 @@ impl Claim<'_> {
                 });
             }
         };
-        let control = me.edit_control(slot, claim).await?;
+        let control = match me.edit_control(slot, claim).await {
+            Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {
+                // A write that fails may have landed, and a slot that names our key must not be left behind.
+                let control = me.control(slot, Reading::Durable).await?;
+                if control.tenant.is_none() {
+                    tracing::warn!(
+                        "passing over slot {slot}, whose control sector cannot be written: {error}"
+                    );
+                    self.unwritable.borrow_mut().insert(slot, error);
+                }
+                control
+            }
+            control => control?,
+        };
         if control.tenant.as_ref().is_none_or(|tenant| tenant.key != me.key) {
             return Ok(None);
         }

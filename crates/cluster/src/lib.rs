@@ -53,7 +53,7 @@ pub use error::{Error, Gone, Stopped};
 pub use exclusive::Exclusive;
 pub use fence::{Fenced, fence_by_order};
 pub use latest::Follower;
-pub use mend::{Mended, Mending};
+pub use mend::{Mended, Mending, unwritable_sectors};
 pub use mkfs::{check_can_fence, format_disk, take_blank_disk};
 pub use mounted::check_nobody_lives;
 pub use peers::{Channel, Visit, fuzz_peer_bytes};

@@ -2,16 +2,18 @@
 //!
 //! Either says enough to rebuild the other: a slot's generation, and whether it has a journal to replay.
 //! While one is damaged nobody can be kept out in the usual way, so every registered key is fenced first.
+//! One that reads and cannot be written is treated alike, and is rebuilt from itself.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::UNIX_EPOCH;
 
 use allmend_device::{Disk, Swap};
 use allmend_env::wall_clock;
-use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
+use allmend_format::slot::{Control, Fencers, Heartbeat, ReservationKey, Tenant};
 use allmend_format::view::{Entry, Roster, State};
-use allmend_format::{InSector, Protocols, Slot, Superblock};
+use allmend_format::{InSector, Protocols, SECTOR_BYTES, Sector, Slot, Superblock};
 use bytes::Bytes;
+use futures::future::try_join_all;
 
 use crate::fence::fence_all_but;
 use crate::full_table::register_among_the_dead;
@@ -35,6 +37,8 @@ pub struct Mending {
     key: ReservationKey,
     /// What the disk holds, if any of that is damaged. Everybody else is fenced then.
     damaged: Option<Examined>,
+    /// Those of the sectors that can be read and not written, and where they are.
+    unwritable: Vec<(Mended, u64)>,
 }
 
 /// The view and the control sectors. Each is `None` if it is damaged.
@@ -47,10 +51,14 @@ impl Mending {
             disk: disk.clone(),
             key: register_among_the_dead(disk, superblock, Timing::default()).await?,
             damaged: None,
+            unwritable: Vec::new(),
         };
         let refusal = async {
             let (roster, controls) = examine(disk, superblock).await?;
-            let is_damaged = roster.is_none() || controls.iter().any(|(_, control)| control.is_none());
+            mending.unwritable = unwritable_places(disk, superblock).await?;
+            let is_damaged = !mending.unwritable.is_empty()
+                || roster.is_none()
+                || controls.iter().any(|(_, control)| control.is_none());
             if is_damaged {
                 refuse_if_anybody_lives(disk, superblock, Some(superblock)).await?;
             }
@@ -72,21 +80,23 @@ impl Mending {
     /// What [`Self::finish`] will rebuild.
     pub fn plan(&self) -> Vec<Mended> {
         let Some((roster, controls)) = &self.damaged else { return Vec::new() };
-        let controls = controls.iter().filter(|(_, control)| control.is_none());
-        controls
-            .map(|(slot, _)| Mended::Control(*slot))
-            .chain(roster.is_none().then_some(Mended::View))
-            .collect()
+        let controls = controls.iter().map(|(slot, control)| (Mended::Control(*slot), control.is_none()));
+        let is_unwritable = |mended| self.unwritable.iter().any(|(it, _)| *it == mended);
+        let all = controls.chain([(Mended::View, roster.is_none())]);
+        all.filter(|(it, is_damaged)| *is_damaged || is_unwritable(*it)).map(|(it, _)| it).collect()
     }
 
-    /// Where those of the sectors to be rebuilt are that the disk cannot read.
-    pub async fn unreadable(&self, superblock: &Superblock) -> Result<Vec<u64>> {
+    /// Where those of the sectors to be rebuilt are that the disk cannot read, or cannot write.
+    pub async fn bad_sectors(&self, superblock: &Superblock) -> Result<Vec<u64>> {
         let places = |mended| match mended {
             Mended::Control(slot) => vec![superblock.control_offset(slot)],
             Mended::View => view_store::offsets(superblock),
         };
         let offsets = Vec::from_iter(self.plan().into_iter().flat_map(places));
-        Ok(read_sectors(&self.disk, &offsets, Default::default()).await?.unreadable)
+        let unreadable = read_sectors(&self.disk, &offsets, Default::default()).await?.unreadable;
+        let is_bad =
+            |offset: &u64| unreadable.contains(offset) || self.unwritable.iter().any(|(_, it)| it == offset);
+        Ok(offsets.into_iter().filter(is_bad).collect())
     }
 
     /// Rebuilds that, where `superblock` now has it, and takes the volume.
@@ -99,6 +109,33 @@ impl Mending {
     }
 }
 
+/// Those of the sectors at `offsets` that the disk reads and will not write. Each is swapped for itself, so this changes
+/// nothing, even on a mounted volume.
+pub async fn unwritable_sectors(disk: &Disk, offsets: &[u64]) -> Result<Vec<u64>> {
+    let read = read_sectors(disk, offsets, Default::default()).await?;
+    let probe =
+        async |(offset, sector): (&u64, &Sector)| match disk.compare_and_write(*offset, sector, sector).await
+        {
+            Err(allmend_device::Error::Medium(_)) => Ok(Some(*offset)),
+            Ok(_) | Err(allmend_device::Error::NoSpace) => Ok(None),
+            Err(error) => Err(error),
+        };
+    let sectors = offsets.iter().zip(read.bytes.as_chunks::<SECTOR_BYTES>().0);
+    let probes = sectors.filter(|(offset, _)| !read.unreadable.contains(offset)).map(probe);
+    Ok(try_join_all(probes).await?.into_iter().flatten().collect())
+}
+
+async fn unwritable_places(disk: &Disk, superblock: &Superblock) -> Result<Vec<(Mended, u64)>> {
+    let view = view_store::offsets(superblock).into_iter().map(|offset| (Mended::View, offset));
+    let controls =
+        superblock.possible_slots().map(|slot| (Mended::Control(slot), superblock.control_offset(slot)));
+    let mut places = Vec::from_iter(view.chain(controls));
+    let unwritable =
+        unwritable_sectors(disk, &Vec::from_iter(places.iter().map(|(_, offset)| *offset))).await?;
+    places.retain(|(_, offset)| unwritable.contains(offset));
+    Ok(places)
+}
+
 /// Leaves a fencer's note in each slot that is taken. A tenant that lost its key and found none might register again.
 async fn note_fences(disk: &Disk, superblock: &Superblock) -> Result<()> {
     let is_unnoted = |tenant: &&mut Tenant| !tenant.fenced && tenant.fencers == Fencers::None;
@@ -109,15 +146,33 @@ async fn note_fences(disk: &Disk, superblock: &Superblock) -> Result<()> {
             let old = control.encode(superblock.volume, slot.0);
             let Some(tenant) = control.tenant.as_mut().filter(is_unnoted) else { continue };
             tenant.fencers = Fencers::Several;
+            let key = tenant.key;
             let new = control.encode(superblock.volume, slot.0);
             match disk.compare_and_write(superblock.control_offset(slot), &old, &new).await {
-                // A bad sector must not keep a repair from beginning.
-                Err(allmend_device::Error::Medium(_)) => {}
+                Err(allmend_device::Error::Medium(_)) => {
+                    take_back_heartbeat(disk, superblock, slot, key).await?
+                }
                 swap => is_done &= swap? == Swap::Done,
             }
         }
     }
     Ok(())
+}
+
+/// Stops a tenant whose control sector will show no fence for ever, by its other witness.
+async fn take_back_heartbeat(
+    disk: &Disk,
+    superblock: &Superblock,
+    slot: Slot,
+    key: ReservationKey,
+) -> Result<()> {
+    let first = Heartbeat { key, count: 0, reach: None, is_marked: false, view: 0, note: Vec::new() };
+    let sector = first.encode(superblock.volume, slot.0);
+    match disk.write(superblock.heartbeat_offset(slot), Bytes::copy_from_slice(&sector)).await {
+        // A bad sector must not keep a repair from beginning.
+        Err(allmend_device::Error::Medium(_)) => Ok(()),
+        written => Ok(written?),
+    }
 }
 
 /// Writes every control sector, and a view in which `key` is the sentinel.

@@ -15,6 +15,7 @@ use futures::future::join_all;
 use tokio::sync::{Mutex, Notify};
 
 use crate::latest::{Follower, Latest};
+use crate::read_errors::{MEMBER_PATIENCE, Patience};
 use crate::slots::{Reading, read_decoded};
 use crate::{Error, READ_PATIENCE, Result, Stretch, View, read_sectors};
 
@@ -60,6 +61,10 @@ pub(crate) struct ViewStore {
     pub patience: Cell<Duration>,
     /// Whether the disk failed the last try at the pages. Until one succeeds, each poll is another.
     pages_failed: Cell<bool>,
+    /// For how long the disk has failed every write of the next view.
+    failed_writes: RefCell<Option<Patience>>,
+    /// Set once that has lasted too long.
+    pub is_unwritable: Cell<bool>,
 }
 
 impl ViewStore {
@@ -80,6 +85,8 @@ impl ViewStore {
             writes: Cell::default(),
             patience: Cell::new(READ_PATIENCE),
             pages_failed: Cell::default(),
+            failed_writes: RefCell::default(),
+            is_unwritable: Cell::default(),
         })
     }
 
@@ -211,6 +218,12 @@ impl ViewStore {
                 Err(Error::Disk(DiskError::Medium(_))) if !std::mem::replace(&mut has_failed, true) => {
                     self.refresh_with_pages().await.map(|()| false)?
                 }
+                Err(error @ Error::Disk(DiskError::Medium(_))) => {
+                    let mut failed = self.failed_writes.borrow_mut();
+                    self.is_unwritable
+                        .set(failed.get_or_insert_with(|| Patience::new(MEMBER_PATIENCE)).is_spent());
+                    return Err(error);
+                }
                 written => written?,
             };
             if is_written {
@@ -293,6 +306,7 @@ impl ViewStore {
             let view = Rc::new(View::from(&roster));
             self.roster.replace(Rc::new(roster));
             self.installed_at.set(now());
+            self.failed_writes.take();
             self.published.send_replace(view);
         }
     }

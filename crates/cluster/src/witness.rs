@@ -29,7 +29,7 @@ pub(crate) fn of_tenancy(me: &Registrant, node: NodeId) -> Rc<Witness> {
 /// would all belong to a later state of the volume than the disk does.
 ///
 /// A correct disk never shows that. Each heartbeat is durable when it is confirmed, none is sent while an earlier one
-/// can still land, and a mark keeps the count. Anything else in the sector, such as damage, proves nothing.
+/// can still land, and a mark keeps the count. Damage proves nothing.
 pub(crate) fn of_heartbeat(me: &Rc<Registrant>, node: NodeId) -> Rc<Witness> {
     let (owner, volume, key) = (Rc::downgrade(me), me.superblock.volume, me.key);
     let testify = move |sector: &Sector, durable| match Heartbeat::decode(sector, volume, node.slot.0) {
@@ -38,6 +38,8 @@ pub(crate) fn of_heartbeat(me: &Rc<Registrant>, node: NodeId) -> Rc<Witness> {
             owner.upgrade().inspect(|me| me.stop(Stopped::RolledBack));
             Testimony::RolledBack
         }
+        // The slot has another tenant. This node's control sector need not say so, if a repair has moved it.
+        Some(found) if found.key != key && durable > 0 => Testimony::Fenced,
         None if durable > 0 => Testimony::Unclear,
         _ => Testimony::Unfenced,
     };

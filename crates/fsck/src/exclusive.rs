@@ -25,7 +25,7 @@ pub(crate) async fn take(
             // A slot may be left free whose journal is open, and a mount would overwrite that.
             superblock::check_unchanged(disk, &volume.unreadable, superblock).await?;
             mark::before_changing(volume, options, findings).await?;
-            moving::blank(volume, &mending.unreadable(superblock).await?).await?;
+            moving::blank(volume, &mending.bad_sectors(superblock).await?).await?;
         }
         return Ok(Some(mending.finish(&volume.superblock).await?));
     }
@@ -44,6 +44,12 @@ pub(crate) async fn take(
         Err(ClusterError::Unreadable(sector)) => {
             let detail =
                 format_args!("the disk cannot read sector {sector}, through which the nodes coordinate");
+            findings.note(Problem::Slot, Subject::Volume, detail);
+            Ok(None)
+        }
+        Err(ClusterError::Disk(error @ allmend_device::Error::Medium(_))) => {
+            let detail =
+                format_args!("a sector through which the nodes coordinate cannot be written: {error}");
             findings.note(Problem::Slot, Subject::Volume, detail);
             Ok(None)
         }

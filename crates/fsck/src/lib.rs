@@ -80,7 +80,7 @@ pub enum Error {
     )]
     Unreadable(Sectors),
     #[error(
-        "the disk cannot read more of the sectors through which nodes coordinate than can be moved; \
+        "the disk fails more of the sectors through which nodes coordinate than can be moved; \
          see to it, or copy the volume to a sound disk, and run this again"
     )]
     TooManyToMove,
@@ -173,7 +173,7 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         if let Some(addr) = spoilt.filter(|_| options.repair) {
             mark::before_changing(&volume, &options, &mut report.found).await?;
             if addr == superblock.copy_addr() {
-                disk.write(addr.offset(), volume.superblock.encode()).await?;
+                superblock::write_copy(&volume).await?;
             } else if !superblock::is_readable(&volume).await? {
                 moving::move_superblock(&mut volume).await?;
             }
@@ -219,6 +219,11 @@ async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result
                 Subject::Blocks(BlockAddr(0).into()),
                 detail,
             );
+        }
+        if !superblock::has_copy(volume).await? {
+            let detail = "the disk does not keep the superblock's copy; the volume works without, and growing it makes a new one";
+            let subject = Subject::Blocks(volume.superblock.copy_addr().into());
+            report.remaining.get_or_insert_default().note(Problem::Superblock, subject, detail);
         }
         // Even if damage remains: what the repair lacks may be free space, which only a mount can make.
         mark::clear(volume).await?;

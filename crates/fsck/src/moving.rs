@@ -1,4 +1,4 @@
-//! Getting back coordinating sectors that the disk cannot read.
+//! Getting back coordinating sectors that the disk cannot read, or cannot write.
 //!
 //! Most disks can read a sector again once it has been written. If this one cannot, the sector is moved.
 
@@ -39,30 +39,33 @@ async fn adopt(volume: &mut Volume, superblock: &Superblock) -> Result<()> {
     if *superblock != volume.superblock {
         let disk = volume.disk.raw().clone();
         *volume = Volume::new(&disk, superblock, volume.unreadable.clone());
-        disk.write(superblock.copy_addr().offset(), superblock.encode()).await?;
+        crate::superblock::write_copy(volume).await?;
         mark::set(volume).await?;
     }
     Ok(())
 }
 
-/// Checks that the keepers' records can be read. A repair blanks them, which loses nothing while nobody is mounted.
+/// Checks that the keepers' records can be read, and in a repair written. That blanks the bad ones, which loses nothing while nobody is mounted.
 pub(crate) async fn check_keepers(
     volume: &mut Volume,
     options: &Options,
     found: &mut Findings,
 ) -> Result<()> {
     let superblock = &volume.superblock;
-    let offsets = Vec::from_iter((0..superblock.partitions()).map(|it| superblock.keepers_offset(it)));
+    let mut offsets = Vec::from_iter((0..superblock.partitions()).map(|it| superblock.keepers_offset(it)));
     let patience = allmend_cluster::READ_PATIENCE;
-    let unreadable = allmend_cluster::read_sectors(volume.disk.raw(), &offsets, patience).await?.unreadable;
-    for sector in unreadable.iter().map(|offset| offset / SECTOR_BYTES as u64) {
-        let detail =
-            format_args!("the disk cannot read sector {sector}, the record of a lock partition's keepers");
+    let mut bad = allmend_cluster::read_sectors(volume.disk.raw(), &offsets, patience).await?.unreadable;
+    if options.repair {
+        offsets.retain(|offset| !bad.contains(offset));
+        bad.extend(allmend_cluster::unwritable_sectors(volume.disk.raw(), &offsets).await?);
+    }
+    for sector in bad.iter().map(|offset| offset / SECTOR_BYTES as u64) {
+        let detail = format_args!("the disk fails sector {sector}, the record of a lock partition's keepers");
         found.note(Problem::Slot, Subject::Volume, detail);
     }
-    if options.repair && !unreadable.is_empty() {
+    if options.repair && !bad.is_empty() {
         mark::before_changing(volume, options, found).await?;
-        blank(volume, &unreadable).await?;
+        blank(volume, &bad).await?;
     }
     Ok(())
 }

@@ -88,6 +88,20 @@ pub(crate) async fn is_readable(volume: &Volume) -> Result<bool> {
     Ok(read_first(volume.disk.raw(), &volume.unreadable).await?.is_ok())
 }
 
+/// Writes the copy, if the disk takes it. A volume can do without, and a repair that stopped here would keep it locked.
+pub(crate) async fn write_copy(volume: &Volume) -> Result<()> {
+    match volume.disk.raw().write(volume.superblock.copy_addr().offset(), volume.superblock.encode()).await {
+        Err(allmend_device::Error::Medium(_)) => Ok(()),
+        written => Ok(written?),
+    }
+}
+
+/// Whether the copy can be read, and is right.
+pub(crate) async fn has_copy(volume: &Volume) -> Result<bool> {
+    let copy = read(volume.disk.raw(), &volume.unreadable, volume.superblock.copy_addr().offset()).await?;
+    Ok(copy.is_ok_and(|(copy, _)| volume.superblock.leads_to(&copy)))
+}
+
 /// A superblock without the mark of an unfinished repair, and whether it had that.
 type Read = Result<(Superblock, bool), SuperblockError>;
 

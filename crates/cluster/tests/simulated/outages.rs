@@ -273,3 +273,31 @@ fn a_slot_whose_heartbeat_cannot_be_written_is_passed_over() {
         }
     });
 }
+
+#[test]
+fn so_is_a_free_slot_whose_control_sector_cannot_be_written() {
+    simulate(4, async || {
+        let farm = Farm::format(3).await;
+        let bad = allmend_format::Slot(0);
+        let offset = farm.superblock.control_offset(bad);
+        let bad_ranges = vec![BadRange { offset, bytes: 512, reads: false, writes: true }];
+        farm.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+        farm.mount_all([0]).await;
+        assert_ne!(farm.node(0).me().slot, bad);
+    });
+}
+
+#[test]
+fn a_node_that_has_long_been_unable_to_write_the_view_stops_and_names_the_cure() {
+    simulate(4, async || {
+        let farm = Farm::start(3, 2).await;
+        let (node, offset) = (farm.node(0), farm.superblock.view_offset(0));
+        let bad_ranges = vec![BadRange { offset, bytes: 512, reads: false, writes: true }];
+        farm.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+        farm.host(1).kill();
+        sleep(ms(40_000)).await;
+        assert_eq!(node.why_stopped(), None);
+        until("it has stopped", || node.why_stopped().is_some()).await;
+        assert!(node.why_stopped().unwrap().to_string().contains("--repair"));
+    });
+}
