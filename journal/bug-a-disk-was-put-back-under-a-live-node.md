@@ -33,5 +33,9 @@ A correct disk must never be taken for that:
 
 One more read at each login, beside the other.
 
+## What is left
+
 A disk that takes back confirmed writes breaks its contract, and not every such case can be seen. A snapshot that has the node's last heartbeat, so one from its last 0.1 s with the disk, passes for the present.
 If no connection breaks, the node writes for up to 0.1 s more. So unmount everywhere before a restore.
+
+To see every case, each write would have to be followed by a heartbeat before it counts, and be conditional on the one before. SCSI has no such write. `a_node_stops_even_if_the_snapshot_has_its_last_heartbeat` is expected to fail.

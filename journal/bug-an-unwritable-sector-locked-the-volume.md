@@ -27,5 +27,9 @@ The spares do not cover these sectors, and a repair moved only those that it cou
 
 ## Cost
 
-A repair writes each of those sectors once. Like an unreadable one, such a sector is moved only while nobody has the volume mounted: every node would have to agree on its new place, and the view is how they agree.
-Until then, what a dead node held stays locked.
+A repair writes each of those sectors once.
+
+## What is left
+
+Like an unreadable one, such a sector is moved only while nobody has the volume mounted: every node would have to agree on its new place, and the view is how they agree.
+Until then, what a dead node held stays locked. Moving one under mounted nodes has not been tried. `a_node_whose_control_sector_cannot_be_written_is_recovered` is expected to fail.

@@ -167,3 +167,24 @@ fn nothing_that_a_correct_disk_does_is_taken_for_that() {
         assert_eq!(farm.node(0).why_stopped(), None);
     });
 }
+
+#[test]
+fn a_node_stops_even_if_the_snapshot_has_its_last_heartbeat() {
+    allmend_env::known_bug("bug-a-disk-was-put-back-under-a-live-node", "it goes on", || {
+        let has_stopped = sim::Sim::new(0).block_on(async {
+            let farm = Farm::start(4, 1).await;
+            let (node, beats) = (farm.node(0), farm.node(0).stats().heartbeats);
+            until("it has just beaten", || node.stats().heartbeats > beats).await;
+            let (snapshot, disk) = (Snapshot::of(&farm), node.disk().clone());
+            farm.host(0)
+                .spawn(async move { disk.write(DATA, vec![1; SECTOR_BYTES].into()).await })
+                .await
+                .unwrap();
+            farm.disk.poke(DATA, &[0; SECTOR_BYTES]);
+            snapshot.restart_from(&farm.disk);
+            sleep(ms(5000)).await;
+            node.why_stopped().is_some()
+        });
+        assert!(has_stopped, "it goes on");
+    });
+}
