@@ -144,11 +144,13 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)
+- [A mounted copy of the disk joined the original's nodes](bug-a-copy-of-the-disk-joined-the-original.md)
 - [A crash undid a hole under a later write](bug-a-crash-undid-a-hole-under-a-later-write.md)
 - [Deleting from an idle node did not end `ENOSPC` on a full thin disk](bug-a-deleter-never-knew-that-the-disk-was-full.md)
 - [A directory that was entered during its move kept its old place for good](bug-a-directory-entered-during-its-move-kept-its-old-place.md)
 - [The rename of a directory waited for nodes that had never touched it](bug-a-directory-rename-waits-for-every-node.md)
 - [A directory was found under its old name after the rename had returned](bug-a-directory-was-found-under-its-old-name.md)
+- [A disk that was put back to a snapshot under a live node was destroyed](bug-a-disk-was-put-back-under-a-live-node.md)
 - [A fenced node's counters showed under its fencer's address](bug-a-fenced-nodes-counters-moved-to-its-fencer.md)
 - [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
 - [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)
@@ -161,6 +163,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A killed job waited behind its node's own walk](bug-a-killed-job-waited-behind-its-nodes-walk.md)
 - [After a killed rename of a directory, calls on its new name said ESTALE](bug-a-killed-rename-made-lookups-say-estale.md)
 - [A lookup that was answered late left a directory in the wrong place](bug-a-late-lookup-undid-a-move.md)
+- [A `mkfs` that was late destroyed a mounted volume](bug-a-late-mkfs-destroyed-a-mounted-volume.md)
 - [A late notification gave a file that had been cut its old size again](bug-a-late-notification-raised-a-size-again.md)
 - [Writes that had returned were lost when a thin disk filled](bug-a-leave-fails-on-a-full-thin-disk.md)
 - [A node that left gave up on a slow disk, and lost a file](bug-a-leave-gave-up-on-a-slow-disk.md)
@@ -170,6 +173,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A lookup overtook a file's new owner on his way into the kernel](bug-a-lookup-overtook-a-new-owner.md)
 - [A `flock` that only a mapping kept outlived its job](bug-a-mappings-flock-outlived-its-job.md)
 - [In a directory that another node had moved, `..` and getcwd led to the old place](bug-a-moved-working-directory-kept-its-old-place.md)
+- [A new guardian waited all over again for a node whose fence had begun](bug-a-new-guardian-waited-all-over-again.md)
 - [A new volume shut out earlier releases](bug-a-new-volume-shut-out-earlier-releases.md)
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
@@ -203,6 +207,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [An unfinished hole could keep its blocks for good](bug-an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bug-an-unreadable-ring-hid-the-others.md)
 - [In a rolling upgrade, a `chown` or an `open` waited for an older node for ever](bug-an-upgraded-node-asked-an-older-one-for-ever.md)
+- [One unwritable sector locked the volume for good](bug-an-unwritable-sector-locked-the-volume.md)
 - [Asynchronous direct writes made a node hold gigabytes](bug-async-writes-fill-a-nodes-memory.md)
 - [Calls waited for a silent node that had owned the directory long ago](bug-calls-wait-for-a-former-owner.md)
 - [Calls went by the dentry of a directory that another node had removed](bug-calls-went-by-a-removed-directorys-dentry.md)
@@ -219,6 +224,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`fsck` took a snapshot for mounted](bug-fsck-took-a-snapshot-for-mounted.md)
 - [After a blackout with a full table of registrations, nothing could mount](bug-full-table-of-registrations-locks-everybody-out.md)
 - [A garbled read made a sound volume count as damaged](bug-garbled-read-counts-as-damage.md)
+- [`allmend grow` fenced nodes that had been given longer](bug-grow-fenced-paused-nodes.md)
 - [An interrupted repair did not say what it had removed](bug-interrupted-repair-hides-loss.md)
 - [Space set aside past a file's size could not always be written](bug-keep-size-space-says-enospc.md)
 - [The kernel allowed some calls without asking the node](bug-kernel-allows-without-asking.md)

@@ -46,6 +46,10 @@ pub enum Error {
          see to the disk, or stop every node and run `allmend fsck --repair`"
     )]
     Unreadable(u64),
+    #[error(
+        "the disk cannot write the list of members; see to the disk, or stop every node and run `allmend fsck --repair`"
+    )]
+    UnwritableView,
     #[error("cannot replay the journal of node {node}: {cause}")]
     Replay { node: NodeId, cause: String },
     #[error(transparent)]
@@ -65,6 +69,11 @@ pub enum Stopped {
          run `allmend fsck`, which takes it again, and then mount again"
     )]
     ReservationLost,
+    #[error(
+        "this node has stopped: the disk has lost writes that it had confirmed, as if it had been put back to a \
+         snapshot; mount again to use it as it is now"
+    )]
+    RolledBack,
     #[error("this node has left the cluster")]
     Left,
     #[error("this node has stopped: {0}")]

@@ -7,6 +7,7 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
+use std::rc::Rc;
 
 use allmend_env::{failpoint, random, reached, sleep};
 use allmend_format::slot::{Control, Fencers, Tenant, Writer};
@@ -16,11 +17,12 @@ use allmend_format::{NodeId, Protocols, Slot};
 use crate::recovery::{Recovered, recover};
 use crate::registrant::Registrant;
 use crate::silence::{Silence, find_dead};
+use crate::slots::Reading;
 use crate::{Error, Replay, Result, exclusive, witness};
 
 /// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there.
 pub(crate) async fn take_slot(
-    me: &Registrant,
+    me: &Rc<Registrant>,
     address: SocketAddr,
     protocols: Protocols,
     replay: &Replay,
@@ -78,6 +80,7 @@ async fn give_up_slot(me: &Registrant) -> Result<()> {
         drop(me.last_heartbeat.lock().await);
         failpoint("cluster.leave.before_free").await;
         me.tenancy.take();
+        me.heartbeat_witness.take();
         let free = |control: &mut Control| {
             if control.tenant_if(node).is_some() {
                 control.generation += 1;
@@ -93,11 +96,11 @@ async fn give_up_slot(me: &Registrant) -> Result<()> {
 
 /// A joining node's search for a slot.
 struct Claim<'a> {
-    me: &'a Registrant,
+    me: &'a Rc<Registrant>,
     address: SocketAddr,
     protocols: Protocols,
     replay: &'a Replay,
-    /// The slots whose heartbeat sectors could not be written, and the disk's errors.
+    /// The slots whose control or heartbeat sectors could not be written, and the disk's errors.
     unwritable: RefCell<BTreeMap<Slot, Error>>,
 }
 
@@ -228,12 +231,26 @@ impl Claim<'_> {
                 });
             }
         };
-        let control = me.edit_control(slot, claim).await?;
+        let control = match me.edit_control(slot, claim).await {
+            Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {
+                // A write that fails may have landed, and a slot that names our key must not be left behind.
+                let control = me.control(slot, Reading::Durable).await?;
+                if control.tenant.is_none() {
+                    tracing::warn!(
+                        "passing over slot {slot}, whose control sector cannot be written: {error}"
+                    );
+                    self.unwritable.borrow_mut().insert(slot, error);
+                }
+                control
+            }
+            control => control?,
+        };
         if control.tenant.as_ref().is_none_or(|tenant| tenant.key != me.key) {
             return Ok(None);
         }
         me.node.set(Some(control.node_in(slot)));
         me.tenancy.set(Some(witness::of_tenancy(me, control.node_in(slot))));
+        me.heartbeat_witness.replace(Some(witness::of_heartbeat(me, control.node_in(slot))));
         failpoint("cluster.join.after_claim").await;
         match me.beat().await {
             Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {
