@@ -35,6 +35,7 @@ use allmend_device::Disk;
 use allmend_format::{BlockAddr, SuperblockError};
 pub use finding::{Finding, Findings, Problem, Subject};
 pub use inspect::{Target, inspect};
+use repair::Ending;
 pub use report::{Report, Usage};
 use survey::Survey;
 pub use unreadable::Sectors;
@@ -84,6 +85,11 @@ pub enum Error {
          see to it, or copy the volume to a sound disk, and run this again"
     )]
     TooManyToMove,
+    #[error(
+        "the storage behind the thin disk has no room for the repair, which has stopped; the volume can be mounted, \
+         so delete some files or enlarge the storage, and run this again"
+    )]
+    NoStorage,
     #[error("{0}")]
     NotFound(String),
     #[error("cannot write the output: {0}")]
@@ -203,6 +209,8 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
 
 /// Surveys the files, repairs them if asked to, and fills in `report`.
 async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result<()> {
+    // What else was found before the walk may have been mended in a way that only a round makes safe, as by a salvage.
+    let is_mountable = report.found.counts.keys().all(|problem| *problem == Problem::Superblock);
     let mut survey = Survey::take(volume, options).await?;
     report.found.absorb(paths::findings_with_paths(volume, &survey).await?);
     if options.repair {
@@ -210,7 +218,10 @@ async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result
     }
     if options.repair && !report.found.is_empty() {
         mark::before_changing(volume, options, &mut report.found).await?;
-        survey = repair::run(volume, survey, options).await?;
+        survey = match repair::run(volume, survey, options, is_mountable).await? {
+            Ending::Finished(survey) => survey,
+            Ending::NoStorage => return mark::clear(volume).await.and(Err(Error::NoStorage)),
+        };
         report.remaining = Some(paths::findings_with_paths(volume, &survey).await?);
         if !superblock::is_readable(volume).await? {
             let detail = "the disk cannot read it even once rewritten; copy the volume to a sound disk";

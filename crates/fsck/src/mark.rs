@@ -2,7 +2,7 @@
 //!
 //! It says what it has found, since a later run will no longer find a file that this one removes. And it marks
 //! the superblock, since a half-repaired volume may offer a file's blocks as free: no node mounts until a repair
-//! has run to its end.
+//! has run to its end, or has stopped between two rounds for want of storage (see `repair::storage`).
 
 use allmend_format::Superblock;
 

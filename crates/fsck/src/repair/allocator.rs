@@ -38,10 +38,15 @@ impl<'a> Allocator<'a> {
         None
     }
 
+    /// The blocks that have been handed out.
+    pub fn given(&self) -> &[Extent] {
+        &self.given
+    }
+
     /// All blocks that files had or were given, as a union.
-    pub fn into_taken(mut self) -> Vec<Extent> {
-        self.claimed.append(&mut self.given);
-        self.claimed.sort();
-        union(self.claimed.into_iter())
+    pub fn taken(&self) -> Vec<Extent> {
+        let mut taken = [&self.claimed[..], &self.given].concat();
+        taken.sort();
+        union(taken.into_iter())
     }
 }

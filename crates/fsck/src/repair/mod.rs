@@ -3,7 +3,8 @@
 //! No round relies on the one before it, so an interrupted repair just leaves a volume with less damage.
 //! Within a round, this order makes sure that the damage is never worse than it was:
 //!
-//! 1. New tree nodes and copies of data go to blocks that no file has.
+//! 1. New tree nodes and copies of data go to blocks that no file has, and a thin disk maps all else that the round
+//!    will write (see `storage`).
 //! 2. Ledgers and groups are rewritten to cover all files' blocks, both old and new.
 //! 3. Inodes are overwritten, which switches each file to its new tree at one stroke.
 //!
@@ -13,10 +14,13 @@ mod allocator;
 mod file;
 mod lost_found;
 mod space;
+mod storage;
 mod writer;
 
 use std::collections::BTreeMap;
 
+use allmend_device::Error as DiskError;
+use allmend_format::{Block, Extent};
 use allocator::Allocator;
 use file::NewEntry;
 use writer::Writer;
@@ -25,7 +29,7 @@ pub(crate) use writer::{restore_torn, write_homes};
 use crate::census::FileNumber;
 use crate::survey::Survey;
 use crate::volume::Volume;
-use crate::{Options, Result, Stage};
+use crate::{Error, Options, Result, Stage};
 
 /// The most inodes that one round holds in memory.
 const FILES_PER_ROUND_MAX: usize = 100_000;
@@ -33,36 +37,88 @@ const FILES_PER_ROUND_MAX: usize = 100_000;
 /// The longest chain is five rounds: a new root, `lost+found`, names in it, their counts, the leaks.
 const ROUNDS_MAX: usize = 10;
 
-/// Mends what `survey` found and whatever that uncovers. Returns the walk that came last.
-pub(crate) async fn run(volume: &Volume, mut survey: Survey, options: &Options) -> Result<Survey> {
-    let mut rounds = ROUNDS_MAX + survey.census.len() / FILES_PER_ROUND_MAX;
-    while !survey.census.findings.is_empty() && rounds > 0 {
-        round(volume, survey, options).await?;
-        survey = Survey::take(volume, options).await?;
-        rounds -= 1;
-    }
-    Ok(survey)
+/// How a repair has ended.
+pub(crate) enum Ending {
+    /// It has done all that it can. This is the walk that came last.
+    Finished(Survey),
+    /// A thin disk has no storage for the next round. It is safe to mount the volume.
+    NoStorage,
 }
 
-async fn round(volume: &Volume, survey: Survey, options: &Options) -> Result<()> {
-    let mut allocator = Allocator::new(&volume.superblock, &survey.census.claims);
+/// Mends what `survey` found and whatever that uncovers. Unless it `is_mountable`, no node may mount the volume before
+/// a round has ended.
+pub(crate) async fn run(
+    volume: &Volume,
+    mut survey: Survey,
+    options: &Options,
+    mut is_mountable: bool,
+) -> Result<Ending> {
+    let (mut rounds, mut has_journals) = (ROUNDS_MAX + survey.census.len() / FILES_PER_ROUND_MAX, false);
+    while !survey.census.findings.is_empty() && rounds > 0 {
+        let mut allocator = Allocator::new(&volume.superblock, &survey.census.claims);
+        match prepare(volume, &survey, &mut allocator, options).await {
+            Ok(inodes) => overwrite(volume, &survey, &allocator.taken(), &inodes).await?,
+            Err(error @ Error::Disk(DiskError::NoSpace)) => {
+                storage::give_back(volume, allocator.given()).await?;
+                match (is_mountable, has_journals) {
+                    (true, _) => return Ok(Ending::NoStorage),
+                    (false, true) => return Err(error),
+                    (false, false) => storage::take_from_journals(volume).await?,
+                }
+                has_journals = true;
+                continue;
+            }
+            Err(error) => return Err(error),
+        }
+        // Two surveys of a large volume would take twice the memory.
+        drop((allocator, survey));
+        survey = Survey::take(volume, options).await?;
+        (rounds, is_mountable) = (rounds - 1, true);
+    }
+    if has_journals {
+        storage::give_back(volume, &[]).await?;
+    }
+    Ok(Ending::Finished(survey))
+}
+
+/// The first step of a round, which changes nothing that is in use. Returns the new inodes.
+async fn prepare(
+    volume: &Volume,
+    survey: &Survey,
+    allocator: &mut Allocator<'_>,
+    options: &Options,
+) -> Result<Vec<Block>> {
     let mut work: BTreeMap<FileNumber, Vec<NewEntry>> =
         survey.census.flawed.iter().take(FILES_PER_ROUND_MAX).map(|file| (*file, Vec::new())).collect();
-    work.extend(lost_found::plan(volume, &survey, &mut allocator).await?);
+    work.extend(lost_found::plan(volume, survey, allocator).await?);
 
     let (mut inodes, total) = (Vec::new(), work.len() as u64);
     for (done, (number, entries)) in (0..).zip(work) {
         options.tell(Stage::Repair, done, total);
-        inodes.extend(file::rebuild(volume, &survey, &mut allocator, number, entries).await?);
+        inodes.extend(file::rebuild(volume, survey, allocator, number, entries).await?);
     }
 
+    volume.unreadable.check()?;
+    storage::map_scratch(volume).await?;
+    let mut rehearsal = Writer::rehearsing(volume);
+    space::write_ledgers(volume, survey, &mut rehearsal).await?;
+    space::write_groups(volume, &allocator.taken(), &mut rehearsal).await?;
+    for inode in &inodes {
+        rehearsal.write(inode).await?;
+    }
+    rehearsal.barrier().await?;
+    Ok(inodes)
+}
+
+/// The other two steps. The blocks that are `taken` are those of all files, both old and new.
+async fn overwrite(volume: &Volume, survey: &Survey, taken: &[Extent], inodes: &[Block]) -> Result<()> {
     let mut writer = Writer::new(volume);
-    space::write_ledgers(volume, &survey, &mut writer).await?;
+    space::write_ledgers(volume, survey, &mut writer).await?;
     writer.barrier().await?;
-    space::write_groups(volume, &allocator.into_taken(), &mut writer).await?;
+    space::write_groups(volume, taken, &mut writer).await?;
     writer.barrier().await?;
     allmend_env::failpoint("fsck.repair.before_inodes").await;
-    for inode in &inodes {
+    for inode in inodes {
         writer.write(inode).await?;
     }
     writer.finish().await

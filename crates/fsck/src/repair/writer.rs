@@ -4,12 +4,15 @@
 //! any home that was torn. The scratch area is the first slot's journal, which is empty under `fsck`
 //! and whose records no sealed block can pass for.
 
+use std::ops::Range;
+
 use allmend_format::Slot;
 use allmend_format::{BLOCK_BYTES, Block, Damage};
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 
-use crate::Result;
+use super::storage;
 use crate::volume::{Fault, Volume};
+use crate::{Error, Result};
 
 const BATCH_BLOCKS_MAX: usize = 128;
 
@@ -17,11 +20,17 @@ const BATCH_BLOCKS_MAX: usize = 128;
 pub(super) struct Writer<'a> {
     volume: &'a Volume,
     batch: Vec<Block>,
+    is_rehearsing: bool,
 }
 
 impl<'a> Writer<'a> {
     pub fn new(volume: &'a Volume) -> Self {
-        Self { volume, batch: Vec::new() }
+        Self { volume, batch: Vec::new(), is_rehearsing: false }
+    }
+
+    /// One that changes nothing, and only has a thin disk map the blocks' homes.
+    pub fn rehearsing(volume: &'a Volume) -> Self {
+        Self { is_rehearsing: true, ..Self::new(volume) }
     }
 
     pub async fn write(&mut self, block: &Block) -> Result<()> {
@@ -36,6 +45,10 @@ impl<'a> Writer<'a> {
             return Ok(());
         }
         self.volume.unreadable.check()?;
+        if self.is_rehearsing {
+            let maps = batch.iter().map(|block| storage::map_home(self.volume, block.addr()));
+            return all(maps).await;
+        }
         let mut images = Vec::new();
         batch.iter().for_each(|block| block.seal_into(self.volume.superblock.seal_key, &mut images));
         fill_scratch(self.volume, images).await?;
@@ -60,9 +73,16 @@ pub(crate) async fn write_homes(volume: &Volume, blocks: &[Block]) -> Result<()>
         }
     };
     for batch in blocks.chunks(BATCH_BLOCKS_MAX) {
-        try_join_all(batch.iter().map(write)).await?;
+        all(batch.iter().map(write)).await?;
     }
     Ok(())
+}
+
+/// Waits for all `writes` even if one fails, so that none can land after the repair has stopped.
+async fn all<E: Into<Error>>(
+    writes: impl Iterator<Item = impl Future<Output = Result<(), E>>>,
+) -> Result<()> {
+    join_all(writes).await.into_iter().collect::<Result<(), E>>().map_err(E::into)
 }
 
 /// Completes the writes that were torn when an earlier repair was interrupted, as one `was_unfinished`.
@@ -72,7 +92,7 @@ pub(crate) async fn restore_torn(volume: &Volume, was_unfinished: bool) -> Resul
         !Block::resembles(image, superblock.volume)
             || Block::verify_anywhere(image, superblock.seal_key).is_ok()
     };
-    let offsets = (scratch_offset(volume)..).step_by(BLOCK_BYTES).take(BATCH_BLOCKS_MAX);
+    let offsets = scratch_area(volume).step_by(BLOCK_BYTES);
     let images = try_join_all(offsets.map(|offset| volume.read(offset, BLOCK_BYTES, is_sound))).await?;
     let saved: Vec<_> = (images.iter())
         .filter_map(|image| Block::verify_anywhere(&image.bytes, superblock.seal_key).ok())
@@ -94,9 +114,10 @@ pub(crate) async fn restore_torn(volume: &Volume, was_unfinished: bool) -> Resul
 /// Writes `images` to the scratch area, padded with zeros so that no image of an earlier batch is left.
 async fn fill_scratch(volume: &Volume, mut images: Vec<u8>) -> Result<()> {
     images.resize(BATCH_BLOCKS_MAX * BLOCK_BYTES, 0);
-    Ok(volume.disk.write(scratch_offset(volume), images.into()).await?)
+    Ok(volume.disk.write(scratch_area(volume).start, images.into()).await?)
 }
 
-fn scratch_offset(volume: &Volume) -> u64 {
-    volume.superblock.journal_area(Slot(0)).start
+pub(super) fn scratch_area(volume: &Volume) -> Range<u64> {
+    let start = volume.superblock.journal_area(Slot(0)).start;
+    start..start + (BATCH_BLOCKS_MAX * BLOCK_BYTES) as u64
 }

@@ -8,6 +8,7 @@ mod salvage;
 mod slots;
 mod sound;
 mod space;
+mod thin;
 
 use allmend_disk::{BadRange, Faults};
 use allmend_format::inode::{FileKind, Inode};
