@@ -253,6 +253,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A failover that held a node several times got it fenced](bug-repeated-holds-are-taken-for-lag.md)
 - [One held write of a dead node froze the healthy nodes one after another](bug-reset-stops-the-heartbeats.md)
 - [A user reads what is not his, in ways that the node is not asked about](bug-rights-go-unchecked.md)
+- [`rm` said `ENOSPC` while a node that had only read the files was paused](bug-rm-said-enospc-beside-a-paused-reader.md)
 - [rmdir said ENOSPC on an empty volume](bug-rmdir-said-enospc.md)
 - [A cut that widened during a survey cost the larger side](bug-second-cut-costs-the-larger-side-a-node.md)
 - [A second repair threw away a journal that it merely could not read](bug-second-repair-discards-an-unreadable-journal.md)

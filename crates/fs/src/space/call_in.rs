@@ -98,8 +98,7 @@ impl Fs {
         let answers =
             join_all(others.map(async |node| Some((node, self.call_in_from(node, terms(node)).await?))));
         // No count can be complete without the pool of a node that cannot be recovered.
-        let is_blocked =
-            || self.members().into_iter().any(|it| self.cluster.is_blocked(Blockage::Recovery(it)));
+        let is_blocked = || self.has_unrecoverable_member();
         let (mut nodes, mut reports): (Vec<_>, Vec<_>) = tokio::select! {
             biased;
             answers = answers => answers.into_iter().flatten().unzip(),
@@ -153,6 +152,10 @@ impl Fs {
         self.cluster.view().members.iter().map(|member| member.node).collect()
     }
 
+    pub(super) fn has_unrecoverable_member(&self) -> bool {
+        self.members().into_iter().any(|it| self.cluster.is_blocked(Blockage::Recovery(it)))
+    }
+
     /// Answers the two questions of another node's rounds.
     pub(crate) fn serve_call_ins(&self) {
         self.serve(CALL_IN, async |fs, _, terms| {
@@ -179,7 +182,7 @@ impl Fs {
         let _tending = pool.tending.lock().await;
         self.lock_waits.begin_round();
         self.write_back_for_round().await;
-        let open_orphans = self.sweep_all(Busy::Skip).await as u64;
+        let open_orphans = self.sweep_all(Busy::Skip).await.len() as u64;
         // Taken before the quarantine ends, so that what a task has freed is counted if the task is not.
         let lock_wait_rounds = self.lock_waits.oldest_wait_rounds();
         if !self.is_trading() {

@@ -50,14 +50,16 @@ pub(crate) struct Orphans {
     left: Cell<usize>,
     /// Those that have nothing to free for as long as they are open. There is no need to fetch their locks to see that.
     nameless: RefCell<FxHashSet<FileId>>,
+    /// Those that are kept only because some node may have them open, though none has said so.
+    in_doubt: RefCell<FxHashSet<FileId>>,
     /// Admits the tasks that fetch the locks which a sweep did not have.
     fetches: Semaphore,
 }
 
 impl Default for Orphans {
     fn default() -> Self {
-        let (queue, listed, turn, left, nameless) = Default::default();
-        Self { queue, listed, turn, left, nameless, fetches: Semaphore::new(SWEEP_WIDTH) }
+        let (queue, listed, turn, left, nameless, in_doubt) = Default::default();
+        Self { queue, listed, turn, left, nameless, in_doubt, fetches: Semaphore::new(SWEEP_WIDTH) }
     }
 }
 
@@ -92,6 +94,12 @@ impl Orphans {
         self.left.get()
     }
 
+    /// Whether the last look at `file` could not learn if it is open. A silent node may have open whatever it had
+    /// cached, and that is not known before it has been fenced, or has woken and given up its void locks.
+    pub(super) fn is_in_doubt(&self, file: FileId) -> bool {
+        self.in_doubt.borrow().contains(&file)
+    }
+
     fn pop(&self, due_by: Instant) -> Option<(FileId, Duration)> {
         let mut queue = self.queue.borrow_mut();
         let ((_, file), waited) = queue.first_entry().filter(|first| first.key().0 <= due_by)?.remove_entry();
@@ -118,6 +126,8 @@ enum Outcome {
     Progress,
     /// It is open somewhere.
     InUse,
+    /// It may be (see [`Orphans::is_in_doubt`]).
+    InDoubt,
     /// Its lock was not to be had.
     Away,
 }
@@ -140,19 +150,19 @@ impl Fs {
         }
     }
 
-    /// Works off every orphan now, without grace, and says how many it had to leave. Unless `busy` says to skip
+    /// Works off every orphan now, without grace, and says which it had to leave. Unless `busy` says to skip
     /// them, it waits for the tasks that fetch locks.
-    pub(super) async fn sweep_all(&self, busy: Busy) -> usize {
+    pub(super) async fn sweep_all(&self, busy: Busy) -> Vec<FileId> {
         // The work is the node's, though a call may have begun it.
         let (mut left, away) = Interrupt::default().scope(self.sweep(RETRY_MAX)).await;
         if busy != Busy::Skip {
             self.lock_waits.outlast_current().await;
             // A task gives up on a silent node's lock, but that will come.
             if !is_stalled(&self.cluster.view()) {
-                left += away.into_iter().filter(|file| self.ledger.borrow().lists(*file)).count();
+                left.extend(away.into_iter().filter(|file| self.ledger.borrow().lists(*file)));
             }
         }
-        self.orphans.left.set(left);
+        self.orphans.left.set(left.len());
         left
     }
 
@@ -161,9 +171,9 @@ impl Fs {
         self.sweep_all(Busy::Skip).await;
     }
 
-    /// Looks at the orphans that are due within `horizon`. Says how many it had to leave, and which others it has
+    /// Looks at the orphans that are due within `horizon`. Says which it had to leave, and which others it has
     /// handed to tasks.
-    async fn sweep(&self, horizon: Duration) -> (usize, Vec<FileId>) {
+    async fn sweep(&self, horizon: Duration) -> (Vec<FileId>, Vec<FileId>) {
         let _turn = self.orphans.turn.lock().await;
         let due_by = env::now() + horizon;
         let mut seen = FxHashSet::default();
@@ -174,17 +184,18 @@ impl Fs {
             Ok(Outcome::Away) => {
                 self.fetch_and_work_off(file, waited);
                 away.borrow_mut().push(file);
-                0
+                None
             }
-            outcome => usize::from(self.note_outcome(file, waited, outcome)),
+            outcome => self.note_outcome(file, waited, outcome).then_some(file),
         });
         // Users decide how many are open, and a look at such a one waits for nothing.
         let pace = Pace::default();
-        let count = async |sum, left| {
+        let gather = async |mut all: Vec<FileId>, left: Option<FileId>| {
             pace.step().await;
-            sum + left
+            all.extend(left);
+            all
         };
-        let left = without_file_locks(work.buffer_unordered(SWEEP_WIDTH).fold(0, count)).await;
+        let left = without_file_locks(work.buffer_unordered(SWEEP_WIDTH).fold(Vec::new(), gather)).await;
         (left, away.take())
     }
 
@@ -211,6 +222,10 @@ impl Fs {
     /// Has an orphan that is left looked at again, after a longer wait. Says whether it is left.
     fn note_outcome(&self, file: FileId, waited: Duration, outcome: Result<Outcome>) -> bool {
         let is_left = !matches!(outcome, Ok(Outcome::Done));
+        match outcome {
+            Ok(Outcome::InDoubt | Outcome::Away) => self.orphans.in_doubt.borrow_mut().insert(file),
+            _ => self.orphans.in_doubt.borrow_mut().remove(&file),
+        };
         match is_left {
             true => self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX)),
             false => _ = self.orphans.nameless.borrow_mut().remove(&file),
@@ -256,7 +271,10 @@ impl Fs {
         } else if self.is_open_anywhere(locked).await? {
             env::reached("an orphan was still open");
             self.orphans.nameless.borrow_mut().insert(file);
-            return Ok(Outcome::InUse);
+            // To ask a silent node would hold up the sweep.
+            let is_sure =
+                self.is_open(file) || !is_stalled(&self.cluster.view()) && self.seems_open(file).await?;
+            return Ok(if is_sure { Outcome::InUse } else { Outcome::InDoubt });
         } else {
             if fields.has(Flag::Described) {
                 let Some(guard) = self.try_end_access(file).await? else { return Ok(Outcome::InUse) };

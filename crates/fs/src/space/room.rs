@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use allmend_env as env;
 
-use super::groups::Busy;
+use super::groups::{Busy, is_stalled};
 use super::tend::FRAGMENTS_MAX;
 use super::{Ledger, Orphans};
 use crate::inode::Exclusive;
@@ -38,6 +38,8 @@ const ENTRIES_MAX: usize = 30;
 
 /// How long to wait when no room could be made.
 const PAUSE: Duration = Duration::from_millis(20);
+/// And how much longer while a member is silent. Files that are closed meanwhile make room too.
+const STALLED_PAUSE: Duration = Duration::from_millis(500);
 
 impl Ledger {
     fn share(&self, thirty_seconds: usize) -> usize {
@@ -109,7 +111,10 @@ impl Fs {
             let is_full_with = |orphans| self.ledger.borrow().is_full_with(orphans, &self.orphans, open_for);
             let is_full = || is_full_with(self.ledger.borrow().orphans());
             self.sweep_all(Busy::Skip).await;
-            if is_full() && is_full_with(self.sweep_all(Busy::Wait).await) {
+            let mut left = if is_full() { self.sweep_all(Busy::Wait).await } else { Vec::new() };
+            // Only what is known to be open is a reason to refuse. For the rest the call waits.
+            left.retain(|file| self.ledger.borrow().lists(*file) && !self.orphans.is_in_doubt(*file));
+            if !left.is_empty() && is_full_with(left.len()) {
                 self.cluster.lease().await?;
                 tracing::warn!(
                     uid = open_for,
@@ -117,12 +122,19 @@ impl Fs {
                 );
                 return Err(Error::NoSpace);
             }
-            // The rest are prepared links, which their own calls will resolve.
+            // The rest are in doubt, or are prepared links, which their own calls will resolve.
             if is_full() {
-                env::sleep(PAUSE).await;
+                self.pause_for_orphans().await?;
             }
         }
         self.room_to_free().await
+    }
+
+    /// Lets time pass before the next sweep, and more of it while a member is silent. Fails if one cannot be recovered.
+    async fn pause_for_orphans(&self) -> Result<()> {
+        env::sleep(PAUSE).await;
+        _ = env::timeout(STALLED_PAUSE, self.cluster.views().wait_for(|view| !is_stalled(view))).await;
+        if self.has_unrecoverable_member() { Err(Error::Blocked) } else { Ok(()) }
     }
 
     /// Waits until the ledger is far from full, so that calls are seldom turned back. The caller holds no lock.

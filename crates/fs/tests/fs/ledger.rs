@@ -290,3 +290,55 @@ fn deleting_open_files_through_an_owner_takes_only_the_callers_share_there() {
         other_user.await;
     });
 }
+
+/// Deletes more files than may be open and deleted, while a node that has only looked at them is paused, for good or
+/// until the remover is at its limit.
+fn delete_beside_a_paused_reader(wakes: bool) {
+    on_volume(256 * MIB, async |rig| {
+        let (remover, reader, _third) = (rig.mount().await, rig.mount().await, rig.mount().await);
+        let names = || (0..OPEN_ORPHANS_MAX + 500).map(|number| number.to_string());
+        let make = remover.run(async move |fs| {
+            let (dir, mut files) = (mkdir(fs, fs.root(), "cache").await, Vec::new());
+            for name in names() {
+                files.push(put(fs, dir, &name, b"").await.unwrap());
+            }
+            (dir, files)
+        });
+        let (dir, files) = make.await;
+        let look = reader.run(async move |fs| {
+            for file in files {
+                fs.getattr(file).await.unwrap();
+            }
+        });
+        look.await;
+        allmend_env::sleep(Duration::from_secs(1)).await;
+        reader.host.pause();
+        let remove = remover.run(async move |fs| {
+            let names = Vec::from_iter(names());
+            for batch in names.chunks(50) {
+                let unlink = async |name: &String| fs.unlink(dir, name.as_bytes()).await.unwrap();
+                join_all(batch.iter().map(unlink)).await;
+            }
+        });
+        while !sim::reached_counts().contains_key("the ledger was full of orphans") {
+            allmend_env::sleep(Duration::from_millis(1)).await;
+        }
+        if wakes {
+            reader.host.resume();
+        }
+        allmend_env::timeout(Duration::from_secs(30), remove).await.expect("only the fence is waited for");
+        if !wakes {
+            rig.kill(&reader);
+        }
+    });
+}
+
+#[test]
+fn files_that_a_paused_node_had_only_looked_at_do_not_count_as_open() {
+    delete_beside_a_paused_reader(false);
+}
+
+#[test]
+fn files_that_a_node_had_only_looked_at_do_not_count_as_open_as_it_wakes() {
+    delete_beside_a_paused_reader(true);
+}
