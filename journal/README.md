@@ -141,6 +141,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)
+- [A crash took back space that had been set aside](bug-a-crash-took-back-space-set-aside.md)
 - [A crash undid a hole under a later write](bug-a-crash-undid-a-hole-under-a-later-write.md)
 - [A directory that was entered during its move kept its old place for good](bug-a-directory-entered-during-its-move-kept-its-old-place.md)
 - [The rename of a directory waited for nodes that had never touched it](bug-a-directory-rename-waits-for-every-node.md)

@@ -93,7 +93,7 @@ pub enum Flag {
     Inline = 1,
     /// It has been given a hole. Without this flag, written blocks cover its whole size.
     Sparse = 2,
-    /// It was shortened and blocks past its size are still mapped, with old contents. A ledger
+    /// It is being shortened or extended, and written blocks may be mapped past its size. A ledger
     /// lists it, and it is trimmed before it grows again.
     Trimming = 4,
     /// Its links count a name that another node was asked to make or to remove, and that may or may
@@ -106,6 +106,9 @@ pub enum Flag {
     Moving = 32,
     /// The directory has had an owner, so other nodes may remember its permissions and its name.
     Described = 64,
+    /// It is trimming because of a write-back, and had space set aside past its size. So the blocks there are made
+    /// unwritten, and not freed. Without [`Flag::Trimming`] it means nothing.
+    KeepsSpace = 128,
 }
 
 impl Inode {

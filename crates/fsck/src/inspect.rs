@@ -136,6 +136,7 @@ fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
         Flag::Deleting,
         Flag::Moving,
         Flag::Described,
+        Flag::KeepsSpace,
     ]
     .into_iter()
     .filter(|flag| inode.has(*flag))

@@ -7,9 +7,10 @@ use allmend_format::item::{CONTENT, Mapping, RECEIPTS, XATTR_PLACE_KEYS, XATTRS}
 use allmend_format::{BlockAddr, Damage, Extent};
 
 use super::BLOCK;
-use crate::Result;
+use crate::inode::Exclusive;
 use crate::tree::Tree;
 use crate::txn::{Edit, Fate};
+use crate::{Error, Result};
 
 impl Tree<'_> {
     /// Shows `visit` the whole of each mapping that ends past block `from`, in order, until it breaks.
@@ -55,7 +56,7 @@ impl Tree<'_> {
     }
 }
 
-impl Edit<'_> {
+impl<'a> Edit<'a> {
     /// Maps blocks that are a hole, joining them to the mapping before if they continue it.
     pub async fn map(&mut self, mut mapping: Mapping) -> Result<()> {
         if let Some(before) = self.tree.next_mapping(mapping.index.saturating_sub(1)).await?
@@ -112,9 +113,34 @@ impl Edit<'_> {
         Ok(())
     }
 
+    /// Finishes the truncate or undoes the extension that has left the file trimming, as far as one transaction goes.
+    /// The edit must have done nothing else.
+    pub async fn finish_trimming(&mut self, locked: &'a Exclusive) -> Result<()> {
+        if !self.fields().has(Flag::KeepsSpace) {
+            return self.trim().await;
+        }
+        // Nothing tells which of the written blocks had been set aside, so all of them stay.
+        let past_size = self.fields().size.get().div_ceil(BLOCK)..u64::MAX;
+        self.is_owed = true;
+        match self.unwrite_blocks(past_size.clone()).await {
+            Ok(true) => self.set_trimming(false),
+            Ok(false) => {}
+            // The first mapping begins within the size, and there is no room to cut it. To shorten it takes none.
+            Err(Error::NoSpace) => {
+                *self = Self::new(self.tree.fs, locked, self.space);
+                if let Some(cut) = self.unmap_next(past_size).await? {
+                    self.free(cut.extent);
+                }
+            }
+            Err(error) => return Err(error),
+        }
+        Ok(())
+    }
+
     /// Marks the file as having written blocks past its size, or as no longer having any.
     pub fn set_trimming(&mut self, trimming: bool) {
         self.fields().set(Flag::Trimming, trimming);
+        self.fields().set(Flag::KeepsSpace, false);
         match trimming {
             true => self.fate = Fate::Listed,
             false => self.unlist_if_done(),
@@ -126,6 +152,7 @@ impl Edit<'_> {
         if self.fields().kind() == FileKind::Regular && !self.fields().has(Flag::Inline) {
             self.fields().size = 0.into();
             self.fields().set(Flag::Trimming, true);
+            self.fields().set(Flag::KeepsSpace, false);
             if !self.free_blocks(0..u64::MAX).await? {
                 return Ok(false);
             }

@@ -150,9 +150,11 @@ impl Edit<'_> {
             return Ok(true);
         }
         self.fields().set(Flag::Sparse, true);
-        if !keeps {
-            return self.free_blocks(blocks).await;
-        }
+        if keeps { self.unwrite_blocks(blocks).await } else { self.free_blocks(blocks).await }
+    }
+
+    /// Makes `blocks` unwritten, as far as one transaction goes. True if that was all.
+    pub(super) async fn unwrite_blocks(&mut self, blocks: Range<u64>) -> Result<bool> {
         let mut from = blocks.start;
         while !self.is_full() {
             let first_written = |mapping: Mapping| match mapping.written || mapping.index >= blocks.end {

@@ -130,7 +130,7 @@ impl Fs {
             let mut edit = Edit::new(self, &locked, &space);
             match hole {
                 Some(bytes) => Box::pin(edit.finish_hole(&locked, bytes)).await?,
-                None => Box::pin(edit.trim()).await?,
+                None => Box::pin(edit.finish_trimming(&locked)).await?,
             }
             Box::pin(self.commit([edit])).await?;
             drop(locked);

@@ -261,7 +261,7 @@ impl Fs {
         let mut edit = Edit::new(self, locked, &space);
         let (mut access, mut last) = (None, None);
         if fields.has(Flag::Trimming) {
-            edit.trim().await?;
+            edit.finish_trimming(locked).await?;
         } else if let Some(bytes) = fields.unfinished_hole()
             && (fields.links != 0 || self.is_open_anywhere(locked).await?)
         {

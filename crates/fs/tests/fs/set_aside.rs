@@ -1,13 +1,19 @@
 //! Space that was set aside past a file's size can be written on a full volume.
 
+use std::cell::Cell;
 use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_env::random;
+use allmend_env::sim::{self, Fault};
+use allmend_env::{random, sleep};
 use allmend_fs::{Allocate, Error, Fs, Handle, Result, SetAttr, SetXattr, WriteAt};
 
 use crate::rig::*;
 
 const BLOCK: u64 = 4096;
+const SECOND: Duration = Duration::from_secs(1);
 const KEEP_SIZE: Allocate = Allocate::Reserve { keep_size: true };
 
 pub async fn fill(fs: &Fs) {
@@ -205,5 +211,72 @@ async fn change_at_random(fs: &Fs) {
 fn space_set_aside_can_be_written_on_a_full_volume_whatever_else_is_done_to_its_file() {
     for seed in 0..4 {
         on_seeded_volume(seed, 256 * MIB, async |rig| rig.mount().await.run(change_at_random).await);
+    }
+}
+
+/// Has a node write the blocks of `writes` and die between two transactions of their write-back, in a file of `old_blocks`
+/// with `set_aside` after them. The file must keep its size, its bytes and that space, and show none of the writes as it grows.
+fn tear_write_back(old_blocks: u64, set_aside: &'static [Range<u64>], writes: Vec<u64>, grows_at_once: bool) {
+    on_volume(256 * MIB, async |rig| {
+        let (writer, survivor) = (rig.mount().await, rig.mount().await);
+        let prepare = writer.run(async move |fs| {
+            let file = create(fs, fs.root(), "file").await.unwrap();
+            fs.write(&file, WriteAt::Offset((old_blocks - 1) * BLOCK), &noise(1, BLOCK)).await.unwrap();
+            fs.flush(&file).await.unwrap();
+            for blocks in set_aside {
+                let bytes = (blocks.end - blocks.start) * BLOCK;
+                fs.allocate(&file, KEEP_SIZE, blocks.start * BLOCK, bytes).await.unwrap();
+            }
+            fs.sync().await.unwrap();
+            for block in writes {
+                fs.write(&file, WriteAt::Offset(block * BLOCK), &noise(2, BLOCK)).await.unwrap();
+            }
+            file
+        });
+        let handle = prepare.await;
+        let (file, commits) = (handle.file(), Rc::new(Cell::new(0)));
+        let counted = commits.clone();
+        sim::on_failpoint(move |_, name| {
+            counted.update(|count| count + u32::from(name == "fs.commit.before"));
+            (name == "fs.commit.before" && counted.get() == 2).then_some(Fault::Delay(10 * SECOND))
+        });
+        writer.run(async move |fs| fs.flush(&handle).await);
+        sleep(3 * SECOND).await;
+        assert_eq!(commits.get(), 2, "the write-back stands between two transactions");
+        rig.kill(&writer);
+
+        let check = survivor.run(async move |fs| {
+            let (handle, attr) = fs.open(file).await.unwrap();
+            assert_eq!(attr.size, old_blocks * BLOCK);
+            if !grows_at_once {
+                sleep(10 * SECOND).await;
+            }
+            let end = set_aside.last().unwrap().end;
+            fs.setattr(file, SetAttr { size: Some(end * BLOCK), ..SetAttr::default() }).await.unwrap();
+            let mut expected = noise(1, BLOCK);
+            expected.resize(((end - old_blocks + 1) * BLOCK) as usize, 0);
+            assert!(contents(fs, file).await[(old_blocks - 1) as usize * BLOCK as usize..] == expected);
+            let blocks = fs.getattr(file).await.unwrap().blocks;
+            for blocks in set_aside {
+                let bytes = (blocks.end - blocks.start) * BLOCK;
+                fs.allocate(&handle, KEEP_SIZE, blocks.start * BLOCK, bytes).await.unwrap();
+            }
+            assert_eq!(fs.getattr(file).await.unwrap().blocks, blocks, "nothing had to be set aside again");
+        });
+        check.await;
+    });
+}
+
+#[test]
+fn a_crash_while_holes_are_filled_leaves_the_space_set_aside_past_the_size() {
+    tear_write_back(1000, &[1000..2000, 2100..2200], Vec::from_iter((0..600).step_by(2)), false);
+}
+
+/// The first write continues the file's last extent, which then reaches past the size.
+#[test]
+fn a_crash_undoes_an_extension_and_leaves_the_space_that_was_set_aside_for_it() {
+    for at_once in [false, true] {
+        let writes = (1..50).chain((100..400).step_by(2)).collect();
+        tear_write_back(1, &[1..80, 1000..2000], writes, at_once);
     }
 }

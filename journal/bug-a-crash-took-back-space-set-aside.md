@@ -1,0 +1,24 @@
+# A crash took back space that had been set aside
+
+## How it showed
+
+Found by an independent tester of space and recovery. A sparse file had 256 MiB set aside past its end by `FALLOC_FL_KEEP_SIZE`, and synced. A job filled holes below the size, and its node was killed.
+After 3 of 12 kills nothing was set aside any more. No bytes were lost.
+
+## Cause
+
+A write-back of several transactions marks its file as trimming until the last. Whoever found that mark freed everything past the size, which is right only for a truncate.
+
+## Fix
+
+If the file has blocks past its size when such a write-back begins, it also gets the flag `KeepsSpace`. What is written there is then made unwritten again, and not freed (`Edit::finish_trimming`).
+
+That may have to cut the one extent that reaches across the size. If its leaf has no room for a piece and the node has no block at hand, the part of that extent that lies past the size is still freed, so that the file stays writable.
+
+## Test
+
+`a_crash_while_holes_are_filled_leaves_the_space_set_aside_past_the_size` and the test after it, in `crates/fs/tests/fs/set_aside.rs`.
+
+## Cost
+
+An inode has a new flag. An earlier release ignores it, and frees the space as before. The new blocks of an extension that is undone stay with such a file, as space set aside, until it is truncated.
