@@ -219,7 +219,7 @@ async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result
     if options.repair && !report.found.is_empty() {
         mark::before_changing(volume, options, &mut report.found).await?;
         survey = match repair::run(volume, survey, options, is_mountable).await? {
-            Ending::Finished(survey) => survey,
+            Ending::Finished(survey) => *survey,
             Ending::NoStorage => return mark::clear(volume).await.and(Err(Error::NoStorage)),
         };
         report.remaining = Some(paths::findings_with_paths(volume, &survey).await?);

@@ -40,7 +40,7 @@ const ROUNDS_MAX: usize = 10;
 /// How a repair has ended.
 pub(crate) enum Ending {
     /// It has done all that it can. This is the walk that came last.
-    Finished(Survey),
+    Finished(Box<Survey>),
     /// A thin disk has no storage for the next round. It is safe to mount the volume.
     NoStorage,
 }
@@ -78,7 +78,7 @@ pub(crate) async fn run(
     if has_journals {
         storage::give_back(volume, &[]).await?;
     }
-    Ok(Ending::Finished(survey))
+    Ok(Ending::Finished(Box::new(survey)))
 }
 
 /// The first step of a round, which changes nothing that is in use. Returns the new inodes.
