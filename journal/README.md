@@ -145,6 +145,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)
 - [A mounted copy of the disk joined the original's nodes](bug-a-copy-of-the-disk-joined-the-original.md)
+- [A crash took back space that had been set aside](bug-a-crash-took-back-space-set-aside.md)
 - [A crash undid a hole under a later write](bug-a-crash-undid-a-hole-under-a-later-write.md)
 - [Deleting from an idle node did not end `ENOSPC` on a full thin disk](bug-a-deleter-never-knew-that-the-disk-was-full.md)
 - [A directory that was entered during its move kept its old place for good](bug-a-directory-entered-during-its-move-kept-its-old-place.md)
@@ -181,6 +182,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A read from another volume into a shared mapping was lost](bug-a-read-from-another-volume-was-lost.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
+- [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
 - [A seek on a node that was leaving found an end at 2^62](bug-a-seek-found-the-hidden-end.md)
@@ -270,6 +272,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A failover that held a node several times got it fenced](bug-repeated-holds-are-taken-for-lag.md)
 - [One held write of a dead node froze the healthy nodes one after another](bug-reset-stops-the-heartbeats.md)
 - [A user reads what is not his, in ways that the node is not asked about](bug-rights-go-unchecked.md)
+- [`rm` said `ENOSPC` while a node that had only read the files was paused](bug-rm-said-enospc-beside-a-paused-reader.md)
 - [rmdir said ENOSPC on an empty volume](bug-rmdir-said-enospc.md)
 - [A cut that widened during a survey cost the larger side](bug-second-cut-costs-the-larger-side-a-node.md)
 - [A second repair threw away a journal that it merely could not read](bug-second-repair-discards-an-unreadable-journal.md)
