@@ -184,7 +184,7 @@ fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {
 ///
 /// A stall of the machine can make a check outlast the lull: `and_even_if_that_programs_request_is_a_second_on_its_way` is
 /// about that. So a wrong one that ends a second after its `chmod` began gives way to two more rounds, but only if a
-/// witness on some processor lost half of that second too, and at most three times.
+/// witness on some processor lost half of that second too, 0.2 s of it at a stretch, and at most three times.
 fn misjudged_on_a_users_mount(prepare: &str, check: &str) -> String {
     misjudged_with_failpoints("", "[0, 0o700] * 5", "1", prepare, check)
 }
@@ -216,14 +216,15 @@ def witness(processor, woke):
         time.sleep(0.05); before, woke = woke, time.monotonic()
         stalls[processor].append((before + 0.05, woke))
 def stalled(began, ended):
-    return max(sum(max(0, min(b, ended) - max(a, began)) for a, b in it) for it in stalls.values())
+    lost = [[max(0, min(b, ended) - max(a, began)) for a, b in it] for it in stalls.values()]
+    return any(sum(it) >= 0.5 and max(it) > 0.2 for it in lost)
 for it in stalls: threading.Thread(target=witness, args=(it, time.monotonic()), daemon=True).start()
 for mode in modes:
     began = time.monotonic(); os.chmod(theirs, mode)
     for _ in range(2):
         if {check} != bool(mode):
             ended = time.monotonic(); time.sleep(1)
-            if ended - began >= {lull} and stalled(began, ended) >= 0.5 and excused < 3:
+            if ended - began >= {lull} and stalled(began, ended) and excused < 3:
                 excused += 1; modes += [0, 0o700]; os.write(2, b"a stall has excused a check\n")
             else: wrong += 1
         time.sleep(0.25); began = time.monotonic()

@@ -170,7 +170,7 @@ fn what_was_set_aside_can_be_written_in_any_order_when_the_volume_is_full() {
 }
 
 /// Runs `test` on a node whose write of a deleted inode takes 20 s.
-fn beside_a_slow_deletion(volume_bytes: u64, test: impl AsyncFnOnce(&Node)) {
+fn beside_a_slow_deletion(volume_bytes: u64, test: impl AsyncFnOnce(&Rig, &Node)) {
     // The journal is so large that nothing waits for a checkpoint.
     let plan = Plan { slots: Some(4), journal_bytes: Some(volume_bytes / 64) };
     on_planned_volume(1, plan, volume_bytes, async |rig| {
@@ -183,14 +183,14 @@ fn beside_a_slow_deletion(volume_bytes: u64, test: impl AsyncFnOnce(&Node)) {
         let slow = SlowRange { offset: old.block().offset(), bytes: 4096, delay_ms: 20_000 };
         rig.disk.set_faults(Faults { slow_ranges: vec![slow], ..Faults::default() });
         env::sleep(Duration::from_secs(2)).await;
+        test(rig, &node).await;
         rig.disk.set_faults(Faults::default());
-        test(&node).await;
     });
 }
 
 #[test]
 fn a_slow_write_of_a_deleted_inode_keeps_no_other_file_from_getting_space() {
-    beside_a_slow_deletion(16 << 30, async |node| {
+    beside_a_slow_deletion(16 << 30, async |_, node| {
         let reserve = node.run(async move |fs| {
             for number in 0..2000 {
                 let small = create(fs, fs.root(), &number.to_string()).await.unwrap();
@@ -203,7 +203,9 @@ fn a_slow_write_of_a_deleted_inode_keeps_no_other_file_from_getting_space() {
 
 #[test]
 fn a_full_volume_waits_for_the_block_of_a_slowly_deleted_inode_before_it_refuses() {
-    beside_a_slow_deletion(256 * MIB, async |node| {
+    beside_a_slow_deletion(256 * MIB, async |rig, node| {
+        // The write that is under way stays slow, but not those of the block's next owner.
+        rig.disk.set_faults(Faults::default());
         node.run(async |fs| crate::set_aside::fill(fs).await).await;
         env::sleep(Duration::from_secs(30)).await;
         assert!(matches!(
