@@ -168,6 +168,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A living directory said ENOENT to everything on one node](bug-a-living-directory-said-enoent.md)
 - [A long extended attribute is refused on a volume that has room](bug-a-long-attribute-says-enospc.md)
 - [A lookup overtook a file's new owner on his way into the kernel](bug-a-lookup-overtook-a-new-owner.md)
+- [`tar --sparse` archived zeros for a file that had just been filled through a mapping](bug-a-mapped-file-passed-for-one-hole.md)
 - [A `flock` that only a mapping kept outlived its job](bug-a-mappings-flock-outlived-its-job.md)
 - [In a directory that another node had moved, `..` and getcwd led to the old place](bug-a-moved-working-directory-kept-its-old-place.md)
 - [A new volume shut out earlier releases](bug-a-new-volume-shut-out-earlier-releases.md)
@@ -240,6 +241,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`nosuid` was ignored beside `allow-suid`](bug-nosuid-was-ignored-beside-allow-suid.md)
 - [`sendfile` finds a file's old end after its node has left](bug-old-end-shows-after-a-leave.md)
 - [One bad group header or ledger head failed all new data, or hung a node](bug-one-bad-group-header-fails-or-hangs-a-node.md)
+- [One mapped file that waited for a silent node stopped the saving of all stores](bug-one-file-stopped-the-saving-of-stores.md)
 - [One `truncate` cut a file, and then the file that replaced it](bug-one-truncate-cut-two-files.md)
 - [One user's deleted files gave everybody `ENOSPC`](bug-one-users-deleted-files-give-all-enospc.md)
 - [A save in a node's own directory waited for seconds](bug-own-saves-wait-for-seconds.md)

@@ -19,6 +19,7 @@ mod names;
 mod one_inode;
 mod rig;
 mod rights;
+mod saving;
 mod sizes;
 mod strays;
 mod syncing;

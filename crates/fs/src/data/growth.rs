@@ -6,7 +6,8 @@
 //!
 //! The lock may move on while an announcement is on its way. A write by the next holder can then lie past the size
 //! that some kernel has, though it extends nothing. So the lock says whether the size has been announced, and a
-//! holder that is not told so announces it with its first write.
+//! holder that is not told so announces it with its first write. The write-back of a mapped page does not: its
+//! stores have long been made, and must not wait for a silent node on their way to the disk.
 //!
 //! They are told that it has shrunk too, but only for the sake of an append's offset and of `RLIMIT_FSIZE`. No bytes
 //! depend on that, so it is not waited for long.

@@ -54,9 +54,11 @@ impl Fs {
                 return Ok((offset, Growth::default()));
             }
             self.drop_privileges(&locked, caller, space).await?;
-            let growth =
-                Growth::prepare(self, &locked, locked.size().max(offset.saturating_add(data.len() as u64)))
-                    .await?;
+            let size = locked.size().max(offset.saturating_add(data.len() as u64));
+            let growth = match at {
+                WriteAt::Within(_) => Growth::default(),
+                _ => Growth::prepare(self, &locked, size).await?,
+            };
             if is_last {
                 return Box::pin(self.write_set_aside(&locked, offset, data))
                     .await

@@ -62,6 +62,8 @@ pub struct Pages {
     last_fill: Cell<Option<Instant>>,
     /// The write-backs that have arrived and are not done.
     write_backs: Cell<u32>,
+    /// When the first of those arrived, or the last one was done.
+    last_progress: Cell<Instant>,
     change: Notify,
     arrival: Notify,
 }
@@ -235,11 +237,19 @@ impl File {
 impl Pages {
     /// Carries out the write-back of a dirty page.
     pub async fn write_back(&self, write: impl Future<Output = Result<(), Errno>>) -> Result<(), Errno> {
-        self.write_backs.update(|count| count + 1);
+        if self.write_backs.replace(self.write_backs.get() + 1) == 0 {
+            self.last_progress.set(now());
+        }
         let outcome = write.await;
         self.write_backs.update(|count| count - 1);
+        self.last_progress.set(now());
         self.change.notify_waiters();
         outcome
+    }
+
+    /// Since when the write-backs that are under way have stood still, if there are any.
+    pub fn waiting_since(&self) -> Option<Instant> {
+        (self.write_backs.get() > 0).then(|| self.last_progress.get())
     }
 
     /// Notes that the kernel has been told that this `READ` failed, and so has unlocked its pages.

@@ -2,20 +2,62 @@
 //!
 //! The kernel tells of no store, and would keep a dirty page for half a minute. So the node has it send them all, by a
 //! `syncfs` of its own, for as long as any file may have some. That leaves the pages in place.
+//!
+//! From there on each file is saved by itself, so one that is held up keeps no other from the disk.
 
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::sleep;
+use allmend_env::{Instant, sleep};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
+use rustc_hash::FxHashMap;
 
 use super::Adapter;
 use super::handles::OpenFile;
 use crate::cache::inodes::Inode;
 use crate::cache::pages::WHOLE_FILE;
+use crate::kernel::abi::NodeId;
 
 /// It leaves the rest of a second for writing the pages and committing.
 const PAUSE: Duration = Duration::from_millis(300);
+
+/// An inode whose stores are on their way to the disk.
+struct Save {
+    inode: Rc<Inode>,
+    /// Since when its write-backs had stood still, the first time that they were not waited for.
+    passed_over: Cell<Option<Instant>>,
+}
+
+impl Save {
+    /// Whether the kernel may be asked for more pages. It would send this file's too, and whoever waits for the end of
+    /// its write-backs could starve. So they are waited for, except throughout the first time that they stand still.
+    fn makes_way(&self) -> bool {
+        let Some(since) = self.inode.file.pages().waiting_since() else { return true };
+        if since.elapsed() >= PAUSE {
+            self.passed_over.update(|first| first.or(Some(since)));
+        }
+        self.passed_over.get() == Some(since)
+    }
+}
+
+/// Runs `work`, while the `others` go on.
+async fn beside<T>(
+    others: &mut FuturesUnordered<impl Future<Output = ()>>,
+    work: impl Future<Output = T>,
+) -> T {
+    let mut work = pin!(work);
+    loop {
+        tokio::select! {
+            biased;
+            Some(()) = others.next() => {}
+            outcome = &mut work => return outcome,
+        }
+    }
+}
 
 impl Adapter {
     /// Whether the kernel may have pages that programs have dirtied.
@@ -25,16 +67,31 @@ impl Adapter {
 
     /// Makes every store durable within a second.
     pub(crate) async fn keep_saving_stores(&self) -> ! {
+        let under_way = &RefCell::new(FxHashMap::<NodeId, Save>::default());
+        let is_due = |inode: &Inode| !under_way.borrow().contains_key(&inode.id);
+        let mut saves = FuturesUnordered::new();
         loop {
-            sleep(PAUSE).await;
+            beside(&mut saves, sleep(PAUSE)).await;
             if self.handles.mappers().is_empty() {
                 self.cache.kernel.expect_no_dirty_pages();
                 self.cache.kernel.tell_neighbours(false);
             }
-            self.collect_stores().await;
-            let mappers = self.mappers_with_pages();
-            // A failure stays to be reported through the descriptor.
-            join_all(mappers.iter().map(|(_, open)| self.fs.flush(&open.handle))).await;
+            if !self.mappers_with_pages().iter().any(|(inode, _)| is_due(inode))
+                || !under_way.borrow().values().all(Save::makes_way)
+            {
+                continue;
+            }
+            let are_sent = beside(&mut saves, self.cache.kernel.send_dirty_pages()).await;
+            for (inode, open) in self.mappers_with_pages().into_iter().filter(|(inode, _)| is_due(inode)) {
+                let save = Save { inode: inode.clone(), passed_over: Cell::default() };
+                under_way.borrow_mut().insert(inode.id, save);
+                saves.push(async move {
+                    self.take_stores(&inode, are_sent).await;
+                    // A failure stays to be reported through the descriptor.
+                    _ = self.fs.flush(&open.handle).await;
+                    under_way.borrow_mut().remove(&inode.id);
+                });
+            }
         }
     }
 
@@ -47,15 +104,17 @@ impl Adapter {
 
     /// Returns once every store so far has reached the file system.
     pub(super) async fn collect_stores(&self) {
-        if self.may_have_dirty_pages() && !self.cache.kernel.send_dirty_pages().await {
+        let are_sent = !self.may_have_dirty_pages() || self.cache.kernel.send_dirty_pages().await;
+        join_all(self.mappers_with_pages().iter().map(|(inode, _)| self.take_stores(inode, are_sent))).await;
+    }
+
+    /// The same for one inode, whose dirty pages the kernel may have been made to send.
+    async fn take_stores(&self, inode: &Rc<Inode>, are_sent: bool) {
+        if !are_sent {
             // This needs no path to the mount, but every page must be read again.
-            let mappers = self.mappers_with_pages();
-            join_all(
-                mappers.iter().map(|(inode, _)| self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true)),
-            )
-            .await;
+            self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true).await;
         }
-        self.await_stores().await;
+        self.cache.finish_write_backs(std::slice::from_ref(inode), &WHOLE_FILE).await;
     }
 
     /// Waits for the write-backs that the kernel has queued. A `syncfs` does not.

@@ -1,0 +1,95 @@
+//! Stores to a mapping are not overlooked while the kernel has them, and wait for no other file on their way to the disk.
+
+use std::fs::{self, File};
+use std::os::unix::fs::{FileExt, MetadataExt};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::common::{Farm, Mapping, wait_until};
+use crate::rig::{PAGE, read_write};
+
+/// Whether `condition` comes true well before the kernel would write a dirty page back by itself.
+fn comes_true(mut condition: impl FnMut() -> bool) -> bool {
+    let began = Instant::now();
+    wait_until("a condition", || condition() || began.elapsed() > Duration::from_secs(15));
+    condition()
+}
+
+/// A file of two pages on node 0, and a mapping of the first, which is clean.
+fn mapped(farm: &Farm, name: &str) -> (File, Mapping) {
+    fs::write(farm.path(0, name), [0; 2 * PAGE]).unwrap();
+    let file = read_write(&farm.path(0, name));
+    let mapping = Mapping::new(&file, PAGE, true);
+    (file, mapping)
+}
+
+/// `tar --sparse` does not read a file that has no blocks.
+#[test]
+fn a_file_that_was_filled_through_a_mapping_does_not_pass_for_one_hole() {
+    let farm = Farm::new(1);
+    for round in 0..5 {
+        let path = farm.path(0, round.to_string());
+        let file = File::create_new(&path).unwrap();
+        file.set_len(16 * PAGE as u64).unwrap();
+        let mapping = Mapping::new(&file, 16 * PAGE, true);
+        // Attributes that have stood for a while may be kept by the kernel.
+        let began = Instant::now();
+        while began.elapsed() < Duration::from_millis(150) * round {
+            assert_eq!(file.metadata().unwrap().blocks(), 0);
+        }
+        mapping.set(PAGE, 1);
+        assert_ne!(file.metadata().unwrap().blocks(), 0, "by its descriptor");
+        assert_ne!(fs::metadata(&path).unwrap().blocks(), 0, "by its path");
+    }
+    farm.finish();
+}
+
+#[test]
+fn stores_become_durable_while_another_node_has_yet_to_hear_that_their_file_has_grown() {
+    let farm = Farm::new(2);
+    let (file, mapping) = mapped(&farm, "file");
+    let (opener, dir) = (File::open(farm.path(1, "file")).unwrap(), File::open(farm.path(0, "")).unwrap());
+    mapping.set(0, 1);
+    mapping.sync();
+    farm.node(1).set_failpoints("fs.growth.heard hold");
+    let was_saved = thread::scope(|scope| {
+        scope.spawn(|| file.write_all_at(b"more", 2 * PAGE as u64));
+        farm.node(1).wait_for_failpoint("fs.growth.heard");
+        mapping.set(0, 2);
+        let sync = scope.spawn(|| dir.sync_all());
+        let was_saved = comes_true(|| sync.is_finished());
+        farm.node(0).kill();
+        was_saved
+    });
+    farm.node(1).clear_failpoints();
+    assert!(was_saved, "the store has waited for the other node");
+    assert_eq!(fs::read(farm.path(1, "file")).unwrap()[0], 2);
+    drop((opener, mapping, file, dir));
+    farm.finish();
+}
+
+#[test]
+fn stores_are_saved_while_those_to_another_file_are_held_up() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    let [held, free] = ["held", "free"].map(|name| mapped(&farm, name));
+    farm.shell("mkdir 0/dir; ln 0/held 0/dir/link");
+    assert_eq!([held.1.get(0), free.1.get(0)], [0, 0]);
+    // This call keeps the file's lock, as one does that waits for a silent node's directory.
+    node.set_failpoints("fs.unlink.before_commit hold");
+    let is_sent = |mapping: &Mapping, byte| {
+        let writes = node.counter("/fuse/calls/write");
+        mapping.set(0, byte);
+        comes_true(|| node.counter("/fuse/calls/write") > writes)
+    };
+    let were_sent = thread::scope(|scope| {
+        scope.spawn(|| fs::remove_file(node.path("dir/link")).unwrap());
+        node.wait_for_failpoint("fs.unlink.before_commit");
+        let were_sent = is_sent(&held.1, 1) && (1..4).all(|byte| is_sent(&free.1, byte));
+        node.clear_failpoints();
+        were_sent
+    });
+    assert!(were_sent, "a store has stayed in the kernel");
+    drop((held, free));
+    farm.finish();
+}

@@ -1,0 +1,24 @@
+# One mapped file that waited for a silent node stopped the saving of all stores
+
+## How it showed
+
+Found by an independent tester of what programs see. A node extended a mapped file that a paused node had open, and stored to it. It then stored to another file, and was killed 1.7 s later. That store was lost.
+
+## Cause
+
+The write-back of a page announced the file's size like any write, and so waited for the paused node. And one loop saved all files: it asked the kernel for no more pages until every write-back had ended.
+
+## Fix
+
+The write-back of a page announces nothing (`Fs::write_for`). It extends nothing, and the call that did is still announcing that.
+
+A write-back can wait for other reasons, such as a call that has the file locked and waits for a directory. So each file is now saved by itself, and one whose write-backs have stood still for 0.3 s is passed over (`fuse/src/calls/stores.rs`).
+Only its first such stall counts. Each `syncfs` sends that file's pages too, and on a slow disk a `read` that waits for the last of them could starve.
+
+## Test
+
+`stores_become_durable_while_another_node_has_yet_to_hear_that_their_file_has_grown` and `stores_are_saved_while_those_to_another_file_are_held_up`, in `crates/cli/tests/exactness/saving.rs`.
+
+## Cost
+
+An `msync` no longer waits until other nodes' mappings have the size from an extension that has yet to return.
