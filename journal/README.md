@@ -106,6 +106,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 ### Fixed in part
 
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
+- [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bug-a-lock-outlived-a-close-during-its-wait.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
 - [A store past the end of a file entered it when its node extended it](bug-a-store-past-the-end-entered-the-file.md)

@@ -14,6 +14,7 @@ mod closing;
 mod crashes;
 mod fine_print;
 mod foreign;
+mod lock_waits;
 mod mappings;
 mod names;
 mod one_inode;

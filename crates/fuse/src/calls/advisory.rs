@@ -2,9 +2,13 @@
 //!
 //! The kernel keeps no record of these locks, and never unlocks on a close. A process's `fcntl` locks
 //! end at the `FLUSH` that names it; every other lock ends when its handle is released.
+//!
+//! A process may close a descriptor while it waits for a lock through it. The kernel then fails the call, whatever our
+//! answer, and sends nothing more (`fcntl_setlk`). So the node must itself take that lock back.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::rc::Rc;
 
 use allmend_fs::{Claim, Locker, Mode};
 use rustc_hash::FxHashMap;
@@ -12,24 +16,44 @@ use rustix::io::Errno;
 use tokio::sync::oneshot;
 
 use super::{Adapter, Answer, errno};
+use crate::cache::count;
 use crate::kernel::abi::{self, FileLock, LockIn, Opcode};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
 /// The requests that wait for a lock, by their number.
 #[derive(Default)]
-pub struct LockWaits(RefCell<FxHashMap<u64, oneshot::Sender<Errno>>>);
+pub struct LockWaits {
+    ends: RefCell<FxHashMap<u64, oneshot::Sender<Errno>>>,
+    /// For each handle and owner that is asking for a lock, how often that owner has closed that handle meanwhile.
+    closes: RefCell<FxHashMap<(u64, u64), Rc<Cell<u64>>>>,
+}
 
 impl LockWaits {
+    pub fn note_close(&self, handle: u64, owner: u64) {
+        self.closes.borrow().get(&(handle, owner)).inspect(|closes| count(closes));
+    }
+
+    /// Runs `work`, and says whether `owner` has closed a descriptor of `handle` meanwhile.
+    async fn watch_closes<T>(&self, handle: u64, owner: u64, work: impl Future<Output = T>) -> (T, bool) {
+        let closes = self.closes.borrow_mut().entry((handle, owner)).or_default().clone();
+        let (before, outcome) = (closes.get(), work.await);
+        // The table has the other reference.
+        if Rc::strong_count(&closes) == 2 {
+            self.closes.borrow_mut().remove(&(handle, owner));
+        }
+        (outcome, closes.get() != before)
+    }
+
     /// Any signal ends such a wait. For other calls, see `interrupts`.
     pub fn interrupt(&self, unique: u64) {
-        if let Some(wait) = self.0.borrow_mut().remove(&unique) {
+        if let Some(wait) = self.ends.borrow_mut().remove(&unique) {
             _ = wait.send(Errno::INTR);
         }
     }
 
     pub fn end_all(&self) {
-        self.0.take().into_values().for_each(|wait| _ = wait.send(Errno::NOTCONN));
+        self.ends.take().into_values().for_each(|wait| _ = wait.send(Errno::NOTCONN));
     }
 
     async fn run(
@@ -38,13 +62,13 @@ impl LockWaits {
         wait: impl Future<Output = allmend_fs::Result<()>>,
     ) -> Result<(), Errno> {
         let (end, ended) = oneshot::channel();
-        self.0.borrow_mut().insert(unique, end);
+        self.ends.borrow_mut().insert(unique, end);
         let result = tokio::select! {
             biased;
             result = wait => result.map_err(errno),
             Ok(reason) = ended => Err(reason),
         };
-        self.0.borrow_mut().remove(&unique);
+        self.ends.borrow_mut().remove(&unique);
         result
     }
 }
@@ -67,20 +91,25 @@ impl Adapter {
             _ => return Err(Errno::INVAL),
         };
         let claim = Claim { locker, mode, bytes, pid: lock.pid, uid: request.header.uid };
-        match opcode {
-            Opcode::Getlk => {
-                let held = self.fs.test_lock(&open.handle, &claim).await.map_err(errno)?;
-                Ok(Reply::small(held.map_or(FileLock { kind: libc::F_UNLCK, ..lock }, describe)))
-            }
-            Opcode::Setlk => match self.fs.try_lock(&open.handle, &claim).await.map_err(errno)? {
-                true => Ok(Reply::Empty),
-                false => Err(Errno::AGAIN),
-            },
-            _ => {
-                self.lock_waits.run(request.header.unique, self.fs.lock(&open.handle, &claim)).await?;
-                Ok(Reply::Empty)
-            }
+        if opcode == Opcode::Getlk {
+            let held = self.fs.test_lock(&open.handle, &claim).await.map_err(errno)?;
+            return Ok(Reply::small(held.map_or(FileLock { kind: libc::F_UNLCK, ..lock }, describe)));
         }
+        let take = async {
+            if opcode == Opcode::Setlkw {
+                return self.lock_waits.run(request.header.unique, self.fs.lock(&open.handle, &claim)).await;
+            }
+            self.fs.try_lock(&open.handle, &claim).await.map_err(errno)?.then_some(()).ok_or(Errno::AGAIN)
+        };
+        let (outcome, has_closed) = self.lock_waits.watch_closes(handle, owner, take).await;
+        outcome?;
+        // It may have closed only a copy.
+        let (thread, ino) = (request.header.thread, open.handle.file().block().0);
+        if has_closed && !self.cache.kernel.keeps_descriptor(thread, ino).await {
+            _ = self.fs.unlock(&open.handle, locker, Claim::WHOLE_FILE);
+            return Err(Errno::BADF);
+        }
+        Ok(Reply::Empty)
     }
 }
 

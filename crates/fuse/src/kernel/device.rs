@@ -154,6 +154,11 @@ impl Kernel for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
+    fn keeps_descriptor(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
+        let look = tokio::task::spawn_blocking(move || super::descriptors::keeps_descriptor(thread, ino));
+        look.map(Result::unwrap_or_default).boxed_local()
+    }
+
     fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
         let look = tokio::task::spawn_blocking(move || purposes::purpose(thread));
         look.map(|purpose| purpose.unwrap_or(Purpose::Unknown)).boxed_local()

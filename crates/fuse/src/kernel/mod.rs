@@ -6,6 +6,7 @@ mod apart;
 pub mod board;
 mod callers;
 mod combing;
+mod descriptors;
 pub mod device;
 mod dialects;
 mod forced;
@@ -94,6 +95,11 @@ pub trait Kernel {
     /// cannot be told.
     fn asks_to_truncate(&self, _thread: u32, _size: u64) -> LocalBoxFuture<'static, Option<bool>> {
         Box::pin(async { Some(true) })
+    }
+
+    /// Whether `thread`, which is asking for a lock on the file with the number `ino`, is seen to have that file open still.
+    fn keeps_descriptor(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
     }
 
     /// What `thread`, which is waiting for a reply, is doing with its paths.
