@@ -5,11 +5,11 @@
 ## How it showed
 
 A second after another node had removed the last name of a regular file, `fstat` of an `O_PATH` descriptor and opening it through `/proc` said `ESTALE`. So does changing the
-mode or the times of a FIFO or a directory that is open and has been freed.
+mode, the times or the extended attributes of an open FIFO or a working directory that has been freed. [An open directory is kept](bug-a-removed-open-directory-said-estale.md).
 
 ## Cause
 
-`O_PATH` sends only a lookup, so the node cannot tell such a descriptor from an inode that is merely cached.
+`O_PATH` sends only a lookup, so the node cannot tell such a descriptor from an inode that is merely cached. Nor does the open of a FIFO send more (`fifo_open`), or a `chdir`.
 
 ## What was tried
 
@@ -23,4 +23,4 @@ It also needs Linux 6.18, costs the kernel its inode of every file that another 
 
 ## Test
 
-`a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes`, in `crates/cli/tests/removing.rs`, is expected to fail.
+`a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes` and `an_open_fifo_can_be_changed_after_another_node_has_removed_it`, in `crates/cli/tests/removing.rs`, are expected to fail.

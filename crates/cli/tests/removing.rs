@@ -217,6 +217,50 @@ fn an_open_fifo_can_be_looked_at_after_any_node_has_removed_it() {
     farm.finish();
 }
 
+/// Changes a directory that has been removed, and reads the attribute that it had before.
+fn expect_usable(dir: &impl AsRawFd) {
+    let (path, mut value) = (format!("/proc/self/fd/{}", dir.as_raw_fd()), [0; 6]);
+    assert_eq!(sys::chmod(&path, 0o700.into()), Ok(()));
+    assert_eq!(sys::getxattr(&path, "user.old", &mut value[..]).map(|_| value), Ok(*b"pixels"));
+    assert_eq!(sys::setxattr(&path, "user.new", b"1", sys::XattrFlags::empty()), Ok(()));
+    assert_eq!(sys::stat(&path).map(|it| (it.st_nlink, it.st_mode & 0o777)), Ok((0, 0o700)));
+    assert_eq!(sys::mkdir(format!("{path}/below"), 0o777.into()), Err(Errno::NOENT));
+}
+
+#[test]
+fn a_removed_directory_stays_while_it_is_open_or_its_remover_s_kernel_uses_it() {
+    let farm = Farm::new(2);
+    for (flags, remover) in [(OFlags::RDONLY, 0), (OFlags::RDONLY, 1), (OFlags::PATH, 0)] {
+        fs::create_dir(farm.path(1, "dir")).unwrap();
+        sys::setxattr(farm.path(1, "dir"), "user.old", b"pixels", sys::XattrFlags::empty()).unwrap();
+        let dir = sys::open(farm.path(0, "dir"), flags, 0.into()).unwrap();
+        fs::remove_dir(farm.path(remover, "dir")).unwrap();
+        await_sweep(&farm, remover);
+        expect_usable(&dir);
+        let orphans = || farm.node(remover).counter("/fs/orphans");
+        assert_ne!(orphans(), 0);
+        drop(dir);
+        wait_until("the directory to be freed", || orphans() == 0);
+    }
+    farm.finish();
+}
+
+#[test]
+fn an_open_fifo_can_be_changed_after_another_node_has_removed_it() {
+    known_bug("bug-a-path-descriptor-loses-a-file-removed-elsewhere", "it was freed", || {
+        let farm = Farm::new(2);
+        farm.shell("mkfifo 0/fifo");
+        let fifo = sys::open(farm.path(1, "fifo"), OFlags::RDWR, 0.into()).unwrap();
+        farm.shell("rm 0/fifo");
+        await_sweep(&farm, 0);
+        await_sweep(&farm, 0);
+        let changed = sys::fchmod(&fifo, 0o600.into());
+        drop(fifo);
+        farm.finish();
+        assert_eq!(changed, Ok(()), "it was freed");
+    });
+}
+
 #[test]
 fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_its_own_node_removes_until_it_is_closed() {
     let farm = Farm::new(2);
@@ -253,13 +297,14 @@ fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes() 
 #[test]
 fn a_file_that_was_freed_under_a_descriptor_shows_what_another_node_made_of_it_before_it_removed_it() {
     let farm = Farm::new(3);
-    farm.shell("cd 0; mkfifo fifo; mkdir dir; touch file; ln -s nowhere link");
+    farm.shell("cd 0; mkfifo fifo; mkdir dir open; touch file; ln -s nowhere link");
     let path = OFlags::PATH | OFlags::NOFOLLOW;
     let held =
-        [("fifo", OFlags::RDWR), ("dir", OFlags::RDONLY), ("link", path), ("dir", path), ("file", path)];
+        [("fifo", OFlags::RDWR), ("open", OFlags::RDONLY), ("link", path), ("dir", path), ("file", path)];
     let held = held.map(|(name, flags)| sys::open(farm.path(0, name), flags, 0.into()).unwrap());
     farm.shell("cd 1; printf pixels > file; chown -h 7000 *; touch -hd @1000 *; rm -r *");
-    held.iter().for_each(|place| wait_until("it to be freed", || is_freed(place)));
+    // The directory that is open is kept.
+    [0, 2, 3, 4].iter().for_each(|index| wait_until("it to be freed", || is_freed(&held[*index])));
     let seen = held.each_ref().map(|place| sys::fstat(place).map(|it| (it.st_nlink, it.st_uid, it.st_mtime)));
     assert_eq!(seen, [Ok((0, 7000, 1000)); 5]);
     assert_eq!(sys::fstat(&held[4]).map(|it| it.st_size), Ok(6));
@@ -287,7 +332,7 @@ fn an_open_fifo_shows_the_time_that_a_node_set_before_it_removed_it_and_died() {
 fn a_directory_cannot_be_moved_into_one_that_another_node_has_removed_from_it() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 0/outer/inner");
-    let inner = File::open(farm.path(1, "outer/inner")).unwrap();
+    let inner = sys::open(farm.path(1, "outer/inner"), OFlags::PATH, 0.into()).unwrap();
     farm.shell("rmdir 0/outer/inner");
     let rename = || sys::renameat(CWD, farm.path(1, "outer"), &inner, "below");
     assert_eq!(rename(), Err(Errno::NOENT));
@@ -301,7 +346,8 @@ fn a_directory_cannot_be_moved_into_one_that_another_node_has_removed_from_it() 
 fn a_directory_that_is_moved_and_removed_before_its_node_has_followed_does_not_lead_to_its_old_parent() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/moved old/stayed new; touch old/frame");
-    let [moved, stayed] = ["old/moved", "old/stayed"].map(|dir| File::open(farm.path(1, dir)).unwrap());
+    let [moved, stayed] =
+        ["old/moved", "old/stayed"].map(|dir| sys::open(farm.path(1, dir), OFlags::PATH, 0.into()).unwrap());
     farm.node(1).set_failpoints("fs.moved.begin hold");
     farm.shell("cd 0; mv old/moved new; rmdir new/moved old/stayed");
     let look = || [&moved, &stayed].map(|dir| sys::statat(dir, "../frame", sys::AtFlags::empty()).map(drop));

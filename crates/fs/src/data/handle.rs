@@ -70,6 +70,26 @@ impl Fs {
         Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
     }
 
+    /// Opens `dir` if its lock is here, so that it survives its removal. This sends nothing.
+    pub fn keep_directory(&self, dir: FileId) -> Option<Handle> {
+        Some(self.handle(&self.shared_at_once(dir)?))
+    }
+
+    /// The same for a directory that may have an owner elsewhere. That keeps its lock, unless the directory has been removed.
+    /// Nothing is sent for as long as its permissions are remembered here, which a removal ends.
+    pub async fn try_to_keep_directory(&self, dir: FileId) -> Result<Option<Handle>> {
+        if self.remembered_permissions(dir).is_some() {
+            return Ok(None);
+        }
+        let _turn = self.background_turn().ok_or(Error::Stopped)?;
+        self.permissions(dir).await?;
+        let (attr, locked) = self.stat(dir).await?;
+        Ok(match locked {
+            None if attr.links == 0 => Some(self.handle(&self.shared(dir).await?)),
+            locked => locked.map(|locked| self.handle(&locked)),
+        })
+    }
+
     /// [`Fs::open`] of anything but a directory, for a `caller` that needs these `rights`.
     pub async fn open_for(&self, file: FileId, rights: u32, caller: &dyn Caller) -> Result<(Handle, Attr)> {
         let (opened, is_program) = restart_if_void(async || {

@@ -88,7 +88,7 @@ impl Fs {
         if Box::pin(self.is_open_anywhere(file)).await? {
             return Err(crowded);
         }
-        // No program keeps a directory, and one that had an owner may still have to show its receipts.
+        // A directory that had an owner may still have to show its receipts.
         file.ends_with_name.set(!file.id.is_directory());
         Ok(())
     }

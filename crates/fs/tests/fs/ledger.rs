@@ -290,3 +290,31 @@ fn deleting_open_files_through_an_owner_takes_only_the_callers_share_there() {
         other_user.await;
     });
 }
+
+#[test]
+fn an_open_directory_is_left_to_its_owner_and_is_kept_once_that_has_removed_it() {
+    on_volume(256 * MIB, async |rig| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let look = asker.run(async move |fs| {
+            for _ in 0..3 {
+                assert!(fs.try_to_keep_directory(dir).await.unwrap().is_none());
+            }
+            assert!(fs.remembered_permissions(dir).is_some(), "the owner has lost the lock");
+        });
+        look.await;
+        let remove = owner.run(async move |fs| {
+            fs.unlink(dir, b"a").await.and(fs.unlink(dir, b"b").await).unwrap();
+            fs.rmdir(fs.root(), b"hot").await.unwrap();
+        });
+        remove.await;
+        let keep = asker.run(async move |fs| {
+            let handle = fs.try_to_keep_directory(dir).await.unwrap().expect("it has been removed");
+            allmend_env::sleep(Duration::from_secs(10)).await;
+            fs.setattr(dir, SetAttr { permissions: Some(0o700), ..SetAttr::default() }).await.unwrap();
+            drop(handle);
+            allmend_env::sleep(Duration::from_secs(10)).await;
+            assert!(matches!(fs.getattr(dir).await, Err(Error::Stale)));
+        });
+        keep.await;
+    });
+}

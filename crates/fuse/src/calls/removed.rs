@@ -4,7 +4,7 @@
 //! does it follow from an inode's being there that it is in use, so to keep every such file would keep most that other
 //! nodes remove. But when this kernel removes a name itself, it forgets the inode at once unless it is in use.
 //!
-//! Any other such file is freed, and only its last attributes can still be had.
+//! A directory that is open is kept too, whoever removes it. Any other such file is freed, and only its last attributes can still be had.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use allmend_fs::{Attr, Error, FileId};
 use rustix::io::Errno;
 
 use super::Adapter;
+use super::handles::OpenDirectory;
 use crate::cache::inodes::Inode;
 use crate::kernel::request::Request;
 use crate::kernel::{Purpose, abi};
@@ -22,10 +23,30 @@ use crate::kernel::{Purpose, abi};
 /// Time for the kernel to forget an inode, and well within that for which a removed file stays.
 const FORGOTTEN_WITHIN: Duration = Duration::from_millis(100);
 
+/// How often the node looks whether an open directory that has an owner elsewhere has been removed. It too is well within that time.
+const KEEP_POLL: Duration = Duration::from_millis(200);
+
 impl Adapter {
+    /// Keeps `dir` for as long as it is `open`. That takes its lock, which must not be taken from an owner for a mere listing.
+    pub(super) fn keep_while_open(&self, open: &Rc<OpenDirectory>, dir: FileId) {
+        if let Some(handle) = self.fs.keep_directory(dir) {
+            return open.kept.set(Some(handle));
+        }
+        let (open, fs) = (Rc::downgrade(open), Rc::downgrade(&self.fs));
+        spawn(async move {
+            loop {
+                sleep(KEEP_POLL).await;
+                let fs = fs.upgrade().filter(|_| open.strong_count() > 0)?;
+                if let Some(handle) = fs.try_to_keep_directory(dir).await.ok()? {
+                    return open.upgrade().map(|open| open.kept.set(Some(handle)));
+                }
+            }
+        });
+    }
+
     /// Keeps the file of `inode`, whose name the kernel is removing, for as long as that goes on using it.
     pub(super) fn keep_while_used(&self, inode: Option<Rc<Inode>>) {
-        let Some(inode) = inode.filter(|inode| !inode.file.id.is_directory()) else { return };
+        let Some(inode) = inode else { return };
         let (inode, fs) = (Rc::downgrade(&inode), Rc::downgrade(&self.fs));
         spawn(async move {
             sleep(FORGOTTEN_WITHIN).await;
