@@ -75,7 +75,7 @@ impl Fs {
         let set = self.with_space(async |space| {
             let (locked, _access) = match change {
                 SetAttr { size: Some(_), .. } => (self.growable(file).await?, None),
-                SetAttr { permissions: None, uid: None, gid: None, .. } => {
+                SetAttr { permissions: None, uid: None, gid: None, is_empty_chown: false, .. } => {
                     (self.exclusive(file).await?, None)
                 }
                 _ => self.exclusive_access(file).await?,
@@ -88,6 +88,9 @@ impl Fs {
             let to_tell = self.to_tell_of_shrinking(&locked, change.size.unwrap_or(u64::MAX)).await?;
             let to_tell_of_owner = self.to_tell_of_new_owner(&locked, change).await?;
             let has_new_user = change.uid.is_some_and(|uid| uid != locked.fields().uid.get());
+            let loses_sticky_bit = change
+                .permissions
+                .is_some_and(|bits| locked.fields().mode.get() & !bits & libc::S_ISVTX != 0);
             // A later write-back would stamp its own time over the one set here.
             self.write_back(&locked).await?;
             if change.permissions.is_some() {
@@ -104,10 +107,10 @@ impl Fs {
             if has_new_user && !file.is_directory() {
                 self.spread_new_owner(&to_tell_of_owner, file);
             }
-            Ok((self.attr(&locked), growth, to_tell, to_tell_of_owner))
+            Ok((self.attr(&locked), growth, to_tell, to_tell_of_owner, loses_sticky_bit))
         });
-        let (attr, growth, to_tell, to_tell_of_owner) = set.await?;
-        if file.is_directory() && change.uid.or(change.gid).is_some() {
+        let (attr, growth, to_tell, to_tell_of_owner, loses_sticky_bit) = set.await?;
+        if file.is_directory() && (change.uid.or(change.gid).is_some() || loses_sticky_bit) {
             Box::pin(self.tell_of_directorys_new_owner(file)).await;
         } else if growth.is_empty() && to_tell.is_empty() && to_tell_of_owner.is_empty() {
             return Ok(attr);
@@ -149,7 +152,8 @@ impl SetAttr {
         }
 
         let new = Permissions { gid: self.gid.unwrap_or(old.gid), ..old.clone() };
-        let is_given_away = self.uid.or(self.gid).is_some() && old.mode & libc::S_IFMT != libc::S_IFDIR;
+        let is_given_away = (self.uid.or(self.gid).is_some() || self.is_empty_chown)
+            && old.mode & libc::S_IFMT != libc::S_IFDIR;
         let mode = match self.permissions {
             Some(bits) => {
                 old.check_owner(caller)?;
@@ -161,6 +165,9 @@ impl SetAttr {
             None if self.size.is_some() => old.mode_after_write(caller),
             None => old.mode,
         };
+        if self.is_empty_chown && mode != old.mode {
+            old.check_owner(caller)?;
+        }
         self.permissions = (mode != old.mode).then_some(mode & PERMISSION_BITS);
         Ok(self)
     }

@@ -8,6 +8,8 @@
 //! Nobody is known to have a directory open. So all nodes are told, as of a move, and those are waited for whose kernels
 //! have it, unless they have lost their leases. All are told of a file's new user too, for the sake of `O_PATH`, but
 //! only its openers are waited for.
+//!
+//! A directory that loses its sticky bit is told of in the same way. A kernel goes by that unasked too (`xattr_permission`).
 
 use std::rc::Rc;
 
@@ -55,7 +57,7 @@ impl Fs {
         }
     }
 
-    /// Tells all nodes that `dir` has another owner or group.
+    /// Tells all nodes that `dir` has another owner or group, or is no longer sticky.
     pub(crate) async fn tell_of_directorys_new_owner(&self, dir: FileId) {
         let Some(fs) = self.this.upgrade().filter(|_| !self.locks.is_unheard_of(Lock::File(dir).key()))
         else {

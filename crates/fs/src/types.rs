@@ -149,6 +149,8 @@ pub struct SetAttr {
     pub is_touch: bool,
     /// Whether the size is being set through a writable descriptor, which needs no further right.
     pub is_through_handle: bool,
+    /// Whether it is a `chown` that names neither a user nor a group. That still costs a program its set-ID bits.
+    pub is_empty_chown: bool,
 }
 
 /// Where a write goes.

@@ -18,6 +18,7 @@ mod lock_waits;
 mod mappings;
 mod names;
 mod one_inode;
+mod rare_calls;
 mod rig;
 mod rights;
 mod saving;

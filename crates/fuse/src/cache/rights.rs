@@ -185,13 +185,15 @@ impl Cache {
     }
 
     /// Gives the owner in `attr` to the `chosen` among a file's open inodes, or all of a directory's. The kernel asks for none before a change
-    /// through a descriptor.
+    /// through a descriptor. Nor does it ask whether a directory is still sticky.
     pub async fn bring_owner(&self, file: &File, attr: &Attr, is_chosen: impl Fn(&Inode) -> bool) {
         let is_behind = |inode: &Inode| {
             let (told, state) = (inode.attributes.told(), &inode.attributes.rights);
+            let has_old_sticky_bit =
+                file.id.is_directory() && told.mode & !attr.permissions & libc::S_ISVTX != 0;
             is_chosen(inode)
                 && (inode.opens.get() > 0 || file.id.is_directory())
-                && ((told.uid, told.gid) != (attr.uid, attr.gid) || state.may_differ())
+                && ((told.uid, told.gid) != (attr.uid, attr.gid) || has_old_sticky_bit || state.may_differ())
         };
         if !file.any_inode(is_behind) {
             return;

@@ -164,6 +164,11 @@ impl Kernel for Device {
         look.map(|purpose| purpose.unwrap_or(Purpose::Unknown)).boxed_local()
     }
 
+    fn is_changing_owner(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let look = tokio::task::spawn_blocking(move || purposes::is_changing_owner(thread));
+        look.map(Result::unwrap_or_default).boxed_local()
+    }
+
     fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         let look = tokio::task::spawn_blocking(move || purposes::is_checking(thread));
         look.map(Result::unwrap_or_default).boxed_local()

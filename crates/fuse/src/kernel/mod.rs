@@ -107,6 +107,11 @@ pub trait Kernel {
         Box::pin(async { Purpose::Unknown })
     }
 
+    /// Whether `thread`, which is waiting for a reply, is seen to be in a `chown`.
+    fn is_changing_owner(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Whether `thread` surely waits for attributes only in order to check permissions, and will show them to nobody.
     fn is_checking(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })

@@ -82,6 +82,16 @@ pub fn ending(path: &[u8]) -> u64 {
     FxBuildHasher.hash_one(path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()))
 }
 
+/// See [`Kernel::is_changing_owner`](super::Kernel::is_changing_owner).
+pub fn is_changing_owner(thread: u32) -> bool {
+    match registers(thread) {
+        Some((libc::SYS_fchown | libc::SYS_fchownat, _)) => true,
+        #[cfg(target_arch = "x86_64")]
+        Some((libc::SYS_chown | libc::SYS_lchown, _)) => true,
+        _ => false,
+    }
+}
+
 /// See [`Kernel::is_checking`](super::Kernel::is_checking). Only the thread's stack shows how far a `stat` has come, and
 /// to read that takes `CAP_SYS_ADMIN` on the host.
 pub fn is_checking(thread: u32) -> bool {
