@@ -332,10 +332,12 @@ fn an_open_fifo_shows_the_time_that_a_node_set_before_it_removed_it_and_died() {
 fn a_directory_cannot_be_moved_into_one_that_another_node_has_removed_from_it() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 0/outer/inner");
-    let inner = sys::open(farm.path(1, "outer/inner"), OFlags::PATH, 0.into()).unwrap();
+    let open = File::open(farm.path(1, "outer/inner")).unwrap();
+    let inner = sys::open(format!("/proc/self/fd/{}", open.as_raw_fd()), OFlags::PATH, 0.into()).unwrap();
     farm.shell("rmdir 0/outer/inner");
     let rename = || sys::renameat(CWD, farm.path(1, "outer"), &inner, "below");
     assert_eq!(rename(), Err(Errno::NOENT));
+    drop(open);
     wait_until("it to be freed", || is_freed(&inner));
     assert_eq!(rename(), Err(Errno::NOENT));
     drop(inner);

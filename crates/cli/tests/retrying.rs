@@ -69,9 +69,10 @@ fn a_file_that_is_replaced_under_both_attempts_is_found_however_long_each_takes(
     farm.finish();
 }
 
-fn is_freed(place: &impl AsRawFd) -> bool {
-    let path = format!("/proc/self/fd/{}", place.as_raw_fd());
-    rustix::fs::getxattr(path, "user.none", &mut [0; 1][..]) == Err(Errno::STALE)
+/// Removes `dir` on node 0, and waits until it has been freed.
+fn free_dir(farm: &Farm) {
+    fs::remove_dir(farm.path(0, "dir")).unwrap();
+    wait_until("the directory to be freed", || farm.node(0).counter("/fs/orphans") == 0);
 }
 
 /// Holds each attempt of `call` at `step`, and removes `dir` under it.
@@ -80,17 +81,12 @@ fn remove_under_each_attempt(step: &str, call: fn(PathBuf) -> std::io::Result<()
     let node = farm.node(1);
     farm.shell("mkdir 0/dir");
     let holds = |step: &str| node.log().matches(&format!("failpoint fuse.{step}.begin")).count();
-    let remove = || {
-        let place = rustix::fs::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
-        fs::remove_dir(farm.path(0, "dir")).unwrap();
-        wait_until("the directory to be freed", || is_freed(&place));
-    };
     let hold = format!("fuse.{step}.begin hold");
     let outcome = thread::scope(|scope| {
         node.set_failpoints(&hold);
         let caller = scope.spawn(|| call(farm.path(1, "dir")).map_err(|error| error.kind()));
         wait_until("the first attempt", || holds(step) == 1);
-        remove();
+        free_dir(&farm);
         farm.shell("mkdir 0/dir");
         node.set_failpoints("fuse.lookup.begin hold");
         wait_until("the second attempt to begin", || holds("lookup") == 1 || caller.is_finished());
@@ -166,16 +162,20 @@ fn an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here() {
     let farm = Farm::new(2);
     farm.shell("mkdir 0/dir");
     let open = File::open(farm.path(1, "dir")).unwrap();
-    let place = rustix::fs::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
+    let place = rustix::fs::open(farm.path(1, "dir"), OFlags::PATH, 0.into()).unwrap();
+    let expect_removed = |open: File| {
+        let error = RawDir::new(&open, &mut [MaybeUninit::uninit(); 1024]).next().and_then(Result::err);
+        assert!(matches!(error, None | Some(Errno::NOENT)), "{error:?}");
+        assert_eq!(rustix::fs::fstat(&open).map(|stat| stat.st_nlink), Ok(0));
+        assert_eq!(rustix::fs::fstat(&place).map(|stat| stat.st_nlink), Ok(0));
+        assert_eq!(enter(&open), Ok(()));
+        assert_eq!(rustix::fs::mkdirat(&open, "new", 0o755.into()), Err(Errno::NOENT));
+    };
     fs::remove_dir(farm.path(0, "dir")).unwrap();
-    wait_until("the directory to be freed", || is_freed(&place));
-    let error = RawDir::new(&open, &mut [MaybeUninit::uninit(); 1024]).next().and_then(Result::err);
-    assert!(matches!(error, None | Some(Errno::NOENT)), "{error:?}");
-    assert_eq!(rustix::fs::fstat(&open).map(|stat| stat.st_nlink), Ok(0));
-    assert_eq!(rustix::fs::fstat(&place).map(|stat| stat.st_nlink), Ok(0));
-    assert_eq!(enter(&open), Ok(()));
-    assert_eq!(rustix::fs::mkdirat(&open, "new", 0o755.into()), Err(Errno::NOENT));
-    drop((open, place));
+    expect_removed(open);
+    wait_until("the directory to be freed", || farm.node(0).counter("/fs/orphans") == 0);
+    expect_removed(rustix::fs::openat(&place, ".", OFlags::CLOEXEC, 0.into()).unwrap().into());
+    drop(place);
     farm.finish();
 }
 

@@ -1,6 +1,7 @@
 //! A race for a name has one winner, and the others get an error that a local file system could give.
 
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::path::Path;
 use std::sync::Barrier;
 use std::time::Duration;
@@ -140,13 +141,15 @@ fn a_symbolic_link_that_is_being_replaced_is_always_followed() {
 fn a_caller_outside_its_nodes_container_may_enter_an_open_directory_that_was_removed_elsewhere() {
     judge_on(&[Kind::PidNamespace], 2, |rig| {
         fs::create_dir(rig.path(0, "dir")).unwrap();
-        let open = File::open(rig.path(1, "dir")).unwrap();
+        // Like a working directory, this does not keep it.
+        let open = rustix::fs::open(rig.path(1, "dir"), OFlags::PATH, 0.into()).unwrap();
+        let place = format!("/proc/self/fd/{}", open.as_raw_fd());
         let may_enter = || rustix::fs::accessat(&open, ".", Access::EXEC_OK, AtFlags::empty());
         rig.check_eq(may_enter(), Ok(()), "access");
         if rig.kind == Kind::PidNamespace {
             fs::remove_dir(rig.path(0, "dir")).unwrap();
             wait_until("the directory to be freed", || {
-                rustix::fs::fgetxattr(&open, "user.none", &mut [0; 1][..]) == Err(Errno::STALE)
+                rustix::fs::getxattr(&place, "user.none", &mut [0; 1][..]) == Err(Errno::STALE)
             });
             rig.check_eq(may_enter(), Ok(()), "access after the removal");
         }
