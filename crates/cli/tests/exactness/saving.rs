@@ -15,11 +15,11 @@ fn comes_true(mut condition: impl FnMut() -> bool) -> bool {
     condition()
 }
 
-/// A file of two pages on node 0, and a mapping of the first, which is clean.
+/// A file of two pages on node 0, and a mapping of both.
 fn mapped(farm: &Farm, name: &str) -> (File, Mapping) {
     fs::write(farm.path(0, name), [0; 2 * PAGE]).unwrap();
     let file = read_write(&farm.path(0, name));
-    let mapping = Mapping::new(&file, PAGE, true);
+    let mapping = Mapping::new(&file, 2 * PAGE, true);
     (file, mapping)
 }
 
@@ -74,7 +74,7 @@ fn stores_are_saved_while_those_to_another_file_are_held_up() {
     let node = farm.node(0);
     let [held, free] = ["held", "free"].map(|name| mapped(&farm, name));
     farm.shell("mkdir 0/dir; ln 0/held 0/dir/link");
-    assert_eq!([held.1.get(0), free.1.get(0)], [0, 0]);
+    assert_eq!([held.1.get(0), held.1.get(PAGE), free.1.get(0)], [0; 3]);
     // This call keeps the file's lock, as one does that waits for a silent node's directory.
     node.set_failpoints("fs.unlink.before_commit hold");
     let is_sent = |mapping: &Mapping, byte| {
@@ -85,7 +85,13 @@ fn stores_are_saved_while_those_to_another_file_are_held_up() {
     let were_sent = thread::scope(|scope| {
         scope.spawn(|| fs::remove_file(node.path("dir/link")).unwrap());
         node.wait_for_failpoint("fs.unlink.before_commit");
-        let were_sent = is_sent(&held.1, 1) && (1..4).all(|byte| is_sent(&free.1, byte));
+        let mut were_sent = is_sent(&held.1, 1) && (1..3).all(|byte| is_sent(&free.1, byte));
+        // A close that waits for the write-back stops the kernel's flusher, and so every `syncfs`.
+        scope.spawn(|| {
+            held.1.set(PAGE, 1);
+            drop(held.0.try_clone());
+        });
+        were_sent = were_sent && (3..7).all(|byte| is_sent(&free.1, byte));
         node.clear_failpoints();
         were_sent
     });

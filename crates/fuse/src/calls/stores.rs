@@ -10,10 +10,10 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, sleep};
-use futures::StreamExt;
-use futures::future::join_all;
+use allmend_env::{Instant, sleep, timeout};
+use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashMap;
 
 use super::Adapter;
@@ -24,6 +24,9 @@ use crate::kernel::abi::NodeId;
 
 /// It leaves the rest of a second for writing the pages and committing.
 const PAUSE: Duration = Duration::from_millis(300);
+
+/// How long a `syncfs` is given, before it is suspected of waiting for a file that is held up.
+const PATIENCE: Duration = Duration::from_millis(100);
 
 /// An inode whose stores are on their way to the disk.
 struct Save {
@@ -69,7 +72,7 @@ impl Adapter {
     pub(crate) async fn keep_saving_stores(&self) -> ! {
         let under_way = &RefCell::new(FxHashMap::<NodeId, Save>::default());
         let is_due = |inode: &Inode| !under_way.borrow().contains_key(&inode.id);
-        let mut saves = FuturesUnordered::new();
+        let (mut saves, mut sending) = (FuturesUnordered::new(), None);
         loop {
             beside(&mut saves, sleep(PAUSE)).await;
             if self.handles.mappers().is_empty() {
@@ -81,7 +84,7 @@ impl Adapter {
             {
                 continue;
             }
-            let are_sent = beside(&mut saves, self.cache.kernel.send_dirty_pages()).await;
+            let are_sent = beside(&mut saves, self.send_unless_held_up(&mut sending)).await;
             for (inode, open) in self.mappers_with_pages().into_iter().filter(|(inode, _)| is_due(inode)) {
                 let save = Save { inode: inode.clone(), passed_over: Cell::default() };
                 under_way.borrow_mut().insert(inode.id, save);
@@ -91,6 +94,23 @@ impl Adapter {
                     _ = self.fs.flush(&open.handle).await;
                     under_way.borrow_mut().remove(&inode.id);
                 });
+            }
+        }
+    }
+
+    /// Has the kernel send its dirty pages, and says whether it has. A close that waits for a write-back stops its one
+    /// flusher (`inode_sleep_on_writeback`). The `syncfs` is then left in `sending`, so that no more pile up behind it.
+    async fn send_unless_held_up(&self, sending: &mut Option<LocalBoxFuture<'static, bool>>) -> bool {
+        sending.take_if(|earlier| earlier.now_or_never().is_some());
+        let stands_still =
+            |inode: &Inode| inode.file.pages().waiting_since().is_some_and(|it| it.elapsed() >= PAUSE);
+        let send = sending.get_or_insert_with(|| self.cache.kernel.send_dirty_pages());
+        loop {
+            if let Ok(are_sent) = timeout(PATIENCE, &mut *send).await {
+                *sending = None;
+                return are_sent;
+            } else if self.mappers_with_pages().iter().any(|(inode, _)| stands_still(inode)) {
+                return false;
             }
         }
     }
@@ -111,7 +131,7 @@ impl Adapter {
     /// The same for one inode, whose dirty pages the kernel may have been made to send.
     async fn take_stores(&self, inode: &Rc<Inode>, are_sent: bool) {
         if !are_sent {
-            // This needs no path to the mount, but every page must be read again.
+            // This needs neither a path to the mount nor the flusher, but every page must be read again.
             self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true).await;
         }
         self.cache.finish_write_backs(std::slice::from_ref(inode), &WHOLE_FILE).await;
