@@ -91,6 +91,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
+- [A `rename` of one hard link onto another is refused to a caller who may not remove them](bug-a-rename-between-two-links-can-be-refused.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
 - [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
 - [getcwd on a paused node shows a moved directory's old path](bug-getcwd-on-a-paused-node-shows-the-old-path.md)
@@ -102,9 +103,11 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 ### Fixed in part
 
+- [`chown(-1, -1)` left a program's set-ID bits](bug-a-chown-of-nothing-kept-the-set-id-bits.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
 - [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
 - [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
+- [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bug-a-lock-outlived-a-close-during-its-wait.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
 - [A store past the end of a file entered it when its node extended it](bug-a-store-past-the-end-entered-the-file.md)
@@ -172,6 +175,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A living directory said ENOENT to everything on one node](bug-a-living-directory-said-enoent.md)
 - [A long extended attribute is refused on a volume that has room](bug-a-long-attribute-says-enospc.md)
 - [A lookup overtook a file's new owner on his way into the kernel](bug-a-lookup-overtook-a-new-owner.md)
+- [`tar --sparse` archived zeros for a file that had just been filled through a mapping](bug-a-mapped-file-passed-for-one-hole.md)
 - [A `flock` that only a mapping kept outlived its job](bug-a-mappings-flock-outlived-its-job.md)
 - [In a directory that another node had moved, `..` and getcwd led to the old place](bug-a-moved-working-directory-kept-its-old-place.md)
 - [A new guardian waited all over again for a node whose fence had begun](bug-a-new-guardian-waited-all-over-again.md)
@@ -181,6 +185,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
 - [A read from another volume into a shared mapping was lost](bug-a-read-from-another-volume-was-lost.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
+- [An open directory that had been removed said `ESTALE`](bug-a-removed-open-directory-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
@@ -205,6 +210,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
 - [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bug-an-ended-program-said-etxtbsy.md)
 - [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
+- [A sticky bit that another node had cleared still refused `fsetxattr`](bug-an-old-sticky-bit-refused-an-attribute.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
 - [An unfinished hole could keep its blocks for good](bug-an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bug-an-unreadable-ring-hid-the-others.md)
@@ -254,6 +260,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [One bad group header or ledger head failed all new data, or hung a node](bug-one-bad-group-header-fails-or-hangs-a-node.md)
 - [In a failover, one node's reset led to a storm of them](bug-one-reset-led-to-a-storm-of-them.md)
 - [One slow write stopped the refilling of a node's pool](bug-one-slow-write-stops-the-refilling-of-a-pool.md)
+- [One mapped file that waited for a silent node stopped the saving of all stores](bug-one-file-stopped-the-saving-of-stores.md)
 - [One `truncate` cut a file, and then the file that replaced it](bug-one-truncate-cut-two-files.md)
 - [One user's deleted files gave everybody `ENOSPC`](bug-one-users-deleted-files-give-all-enospc.md)
 - [A save in a node's own directory waited for seconds](bug-own-saves-wait-for-seconds.md)

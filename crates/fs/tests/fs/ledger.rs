@@ -342,3 +342,31 @@ fn files_that_a_paused_node_had_only_looked_at_do_not_count_as_open() {
 fn files_that_a_node_had_only_looked_at_do_not_count_as_open_as_it_wakes() {
     delete_beside_a_paused_reader(true);
 }
+
+#[test]
+fn an_open_directory_is_left_to_its_owner_and_is_kept_once_that_has_removed_it() {
+    on_volume(256 * MIB, async |rig| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let look = asker.run(async move |fs| {
+            for _ in 0..3 {
+                assert!(fs.try_to_keep_directory(dir).await.unwrap().is_none());
+            }
+            assert!(fs.remembered_permissions(dir).is_some(), "the owner has lost the lock");
+        });
+        look.await;
+        let remove = owner.run(async move |fs| {
+            fs.unlink(dir, b"a").await.and(fs.unlink(dir, b"b").await).unwrap();
+            fs.rmdir(fs.root(), b"hot").await.unwrap();
+        });
+        remove.await;
+        let keep = asker.run(async move |fs| {
+            let handle = fs.try_to_keep_directory(dir).await.unwrap().expect("it has been removed");
+            allmend_env::sleep(Duration::from_secs(10)).await;
+            fs.setattr(dir, SetAttr { permissions: Some(0o700), ..SetAttr::default() }).await.unwrap();
+            drop(handle);
+            allmend_env::sleep(Duration::from_secs(10)).await;
+            assert!(matches!(fs.getattr(dir).await, Err(Error::Stale)));
+        });
+        keep.await;
+    });
+}

@@ -6,6 +6,7 @@ mod apart;
 pub mod board;
 mod callers;
 mod combing;
+mod descriptors;
 pub mod device;
 mod dialects;
 mod forced;
@@ -96,9 +97,19 @@ pub trait Kernel {
         Box::pin(async { Some(true) })
     }
 
+    /// Whether `thread`, which is asking for a lock on the file with the number `ino`, is seen to have that file open still.
+    fn keeps_descriptor(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// What `thread`, which is waiting for a reply, is doing with its paths.
     fn purpose(&self, _thread: u32) -> LocalBoxFuture<'static, Purpose> {
         Box::pin(async { Purpose::Unknown })
+    }
+
+    /// Whether `thread`, which is waiting for a reply, is seen to be in a `chown`.
+    fn is_changing_owner(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
     }
 
     /// Whether `thread` surely waits for attributes only in order to check permissions, and will show them to nobody.
