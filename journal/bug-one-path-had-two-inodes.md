@@ -1,6 +1,6 @@
 # One path on one node had two inodes, so a semaphore never woke and a watch went deaf
 
-Open in sticky directories, and for a second user who changes the file's attributes or whose call cannot be seen.
+Open in sticky directories, and for a second user who changes the file's attributes or opens it with `O_PATH`, or whose call cannot be seen.
 
 ## How it showed
 
@@ -21,9 +21,14 @@ A placeholder stays, and is told the truth like an inode whose owner has changed
 It is still replaced where the kernel would judge by its made-up owner without asking: in a sticky directory, and for another user's `chmod` and the like while the lock is withheld. A call that the node cannot see
 may be one of those. To keep the inode there would [refuse the true owner](bug-new-owner-cannot-set-an-acl.md). To have every such lookup wait would hold up the whole directory, which the kernel may have locked, behind one silent node.
 
+## A bug that the fix brought
+
+Found by an independent tester of the fix. A stranger looked a withheld file up. Its owner then opened it with `O_PATH`, and his `chmod` of `/proc/self/fd/N` said `EPERM`.
+Such an `open` waits for no attributes, and the `chmod` looks up no name, so the kernel judged by the stranger's placeholder. Now that `open` counts as a change, and gets an inode of its own as it used to.
+
 ## Test
 
-`exactness::one_inode`. `a_withheld_file_keeps_its_inode_in_a_sticky_directory` is for the rest.
+`exactness::one_inode`. `an_owner_may_change_…` is for the bug that the fix brought. `…_in_a_sticky_directory` and `a_second_user_who_opens_only_the_path_…` are for the rest.
 
 ## Cost
 

@@ -1,49 +1,76 @@
 //! One path on one node has one inode in the kernel, to which watches and futexes belong.
 
 use std::fs;
-use std::os::fd::AsRawFd;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::path::Path;
 
 use rustix::fs::{OFlags, inotify};
 
 use crate::common::Farm;
 use crate::rig::as_user;
 
-/// These `users` find a file while another node withholds its lock. A watch on what the first has found must see a write.
-fn expect_a_watch_to_hear(directory_mode: &str, users: &[u32]) {
-    let farm = Farm::new(2);
-    farm.shell(&format!("mkdir -m {directory_mode} 0/dir; touch 0/dir/file; ls 1/dir; sync 0/"));
-    let path = farm.path(1, "dir/file");
+fn find(user: u32, path: &Path) -> OwnedFd {
+    as_user(user, &[], || rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, 0.into()).unwrap())
+}
+
+/// Makes a file of user 7002's, and has `look` use its path on node 1 while node 0 withholds its lock.
+fn while_withheld<T>(farm: &Farm, directory_mode: &str, look: impl FnOnce(&Path) -> T) -> T {
+    farm.shell(&format!(
+        "mkdir -m {directory_mode} 0/dir; touch 0/dir/file; chown 7002 0/dir/file; ls 1/dir; sync 0/"
+    ));
     farm.node(0).set_failpoints("fs.commit.before hold");
-    let places = std::thread::scope(|scope| {
+    std::thread::scope(|scope| {
         scope.spawn(|| rustix::fs::chmod(farm.path(0, "dir/file"), 0o666.into()).unwrap());
         farm.node(0).wait_for_failpoint("fs.commit.before");
-        let find = || rustix::fs::open(&path, OFlags::PATH | OFlags::CLOEXEC, 0.into()).unwrap();
-        let places = Vec::from_iter(users.iter().map(|user| as_user(*user, &[], find)));
+        let outcome = look(&farm.path(1, "dir/file"));
         farm.node(0).clear_failpoints();
-        places
-    });
+        outcome
+    })
+}
+
+/// A user finds a file that is withheld, and `then` it is looked up again. A watch on what he has found must see a write.
+fn expect_a_watch_to_hear(directory_mode: &str, then: fn(&Path)) {
+    let farm = Farm::new(2);
+    let (place, ()) = while_withheld(&farm, directory_mode, |path| (find(7001, path), then(path)));
     let watch = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
-    let first = format!("/proc/self/fd/{}", places[0].as_raw_fd());
+    let first = format!("/proc/self/fd/{}", place.as_raw_fd());
     inotify::add_watch(&watch, first, inotify::WatchFlags::MODIFY).unwrap();
-    fs::write(&path, "news").unwrap();
+    fs::write(farm.path(1, "dir/file"), "news").unwrap();
     assert!(rustix::io::read(&watch, &mut [0; 1024]).is_ok(), "the watch is deaf");
-    drop((places, watch));
+    drop((place, watch));
     farm.finish();
 }
 
 #[test]
 fn a_file_that_was_withheld_when_it_was_found_keeps_its_inode() {
-    expect_a_watch_to_hear("777", &[7001]);
+    expect_a_watch_to_hear("777", |_| ());
 }
 
 #[test]
 fn two_users_who_find_a_withheld_file_get_one_inode() {
-    expect_a_watch_to_hear("777", &[7001, 7002]);
+    expect_a_watch_to_hear("777", |path| _ = as_user(7002, &[], || fs::read_link(path)));
 }
 
 #[test]
 fn a_withheld_file_keeps_its_inode_in_a_sticky_directory() {
     allmend_env::known_bug("bug-one-path-had-two-inodes", "the watch is deaf", || {
-        expect_a_watch_to_hear("1777", &[7001]);
+        expect_a_watch_to_hear("1777", |_| ());
     });
+}
+
+#[test]
+fn a_second_user_who_opens_only_the_path_of_a_withheld_file_gets_the_same_inode() {
+    allmend_env::known_bug("bug-one-path-had-two-inodes", "the watch is deaf", || {
+        expect_a_watch_to_hear("777", |path| drop(find(7002, path)));
+    });
+}
+
+#[test]
+fn an_owner_may_change_a_withheld_file_by_a_path_descriptor_though_a_stranger_found_it_first() {
+    let farm = Farm::new(2);
+    let (strangers, owners) = while_withheld(&farm, "777", |path| (find(7001, path), find(7002, path)));
+    let path = format!("/proc/self/fd/{}", owners.as_raw_fd());
+    assert_eq!(as_user(7002, &[], || rustix::fs::chmod(&path, 0o600.into())), Ok(()));
+    drop((strangers, owners));
+    farm.finish();
 }

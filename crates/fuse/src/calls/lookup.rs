@@ -93,7 +93,11 @@ impl Adapter {
             };
             if minds_owner.is_none() && self.would_meet_guess(name, &found.entry, &sender) {
                 let purpose = self.cache.kernel.purpose(thread).await;
-                minds_owner = Some(matches!(purpose, Purpose::Change { .. } | Purpose::Unknown));
+                // A change through an `O_PATH` descriptor will come without another lookup.
+                minds_owner = Some(
+                    matches!(purpose, Purpose::Change { .. } | Purpose::Unknown)
+                        || self.cache.kernel.is_opening_path(thread).await,
+                );
                 continue;
             }
             if self.interrupts.is_abandoned(request) {

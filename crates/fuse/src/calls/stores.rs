@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 
 use super::Adapter;
 use super::handles::OpenFile;
-use crate::cache::inodes::Inode;
+use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::WHOLE_FILE;
 use crate::kernel::abi::NodeId;
 
@@ -135,6 +135,13 @@ impl Adapter {
             self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true).await;
         }
         self.cache.finish_write_backs(std::slice::from_ref(inode), &WHOLE_FILE).await;
+    }
+
+    /// Has the stores to `file` written back, if that can be done without dropping a page, which a read may have pinned.
+    pub(super) async fn try_to_collect_stores_of(&self, file: &File) {
+        if file.has_pages() && self.send_unless_held_up(&mut None).await {
+            self.cache.finish_write_backs(&file.inodes(), &WHOLE_FILE).await;
+        }
     }
 
     /// Waits for the write-backs that the kernel has queued. A `syncfs` does not.

@@ -169,6 +169,11 @@ impl Kernel for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
+    fn is_opening_path(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let look = tokio::task::spawn_blocking(move || purposes::is_opening_path(thread));
+        look.map(Result::unwrap_or_default).boxed_local()
+    }
+
     fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         let look = tokio::task::spawn_blocking(move || purposes::is_checking(thread));
         look.map(Result::unwrap_or_default).boxed_local()

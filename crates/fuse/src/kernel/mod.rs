@@ -112,6 +112,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Whether `thread`, which is waiting for a reply, is seen to be making an `O_PATH` descriptor.
+    fn is_opening_path(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Whether `thread` surely waits for attributes only in order to check permissions, and will show them to nobody.
     fn is_checking(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })

@@ -7,7 +7,7 @@ use std::os::unix::fs::FileExt;
 use rustc_hash::FxBuildHasher;
 
 use super::Purpose;
-use super::callers::registers;
+use super::callers::{Memory, registers};
 use super::dialects::{FOREIGN, OTHER};
 use super::procfs::read;
 
@@ -88,6 +88,22 @@ pub fn is_changing_owner(thread: u32) -> bool {
         Some((libc::SYS_fchown | libc::SYS_fchownat, _)) => true,
         #[cfg(target_arch = "x86_64")]
         Some((libc::SYS_chown | libc::SYS_lchown, _)) => true,
+        _ => false,
+    }
+}
+
+/// See [`Kernel::is_opening_path`](super::Kernel::is_opening_path).
+pub fn is_opening_path(thread: u32) -> bool {
+    let is_path = |flags: u64| flags as libc::c_int & libc::O_PATH != 0;
+    match registers(thread) {
+        Some((libc::SYS_openat, [_, _, flags, ..])) => is_path(flags),
+        // `struct open_how` begins with the flags.
+        Some((libc::SYS_openat2, [_, _, how, ..])) => {
+            Memory::of(thread).words(how, 1).is_none_or(|words| is_path(words[0]))
+        }
+        Some((libc::SYS_open_tree, _)) => true,
+        #[cfg(target_arch = "x86_64")]
+        Some((libc::SYS_open, [_, flags, ..])) => is_path(flags),
         _ => false,
     }
 }
