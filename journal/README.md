@@ -105,6 +105,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 ### Fixed in part
 
+- [`process_vm_writev` into a shared mapping was lost](bug-a-copy-into-a-mapping-was-lost.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)

@@ -73,6 +73,28 @@ impl Mapping {
         assert_eq!(count, Ok(self.len));
     }
 
+    /// Fills it with `bytes` by `process_vm_writev`, as another process would.
+    pub fn copy_as_a_stranger(&self, bytes: &[u8]) {
+        assert_eq!(bytes.len(), self.len);
+        let from = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: self.len };
+        let to = libc::iovec { iov_base: self.start.cast(), iov_len: self.len };
+        // SAFETY: exactly the mapping, to which no reference was ever handed out.
+        assert_eq!(
+            unsafe { libc::process_vm_writev(libc::getpid(), &from, 1, &to, 1, 0) },
+            self.len as isize
+        );
+    }
+
+    /// Makes each page take a fill of its own.
+    pub fn forbid_read_ahead(&self) {
+        // SAFETY: exactly the mapping, and the advice changes no byte.
+        assert_eq!(unsafe { libc::madvise(self.start.cast(), self.len, libc::MADV_RANDOM) }, 0);
+    }
+
+    pub fn address(&self) -> *mut u8 {
+        self.start
+    }
+
     pub fn sync(&self) {
         self.try_sync().unwrap();
     }

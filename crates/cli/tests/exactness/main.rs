@@ -11,6 +11,7 @@ mod access;
 mod appends;
 mod attributes;
 mod closing;
+mod copies;
 mod crashes;
 mod fine_print;
 mod foreign;

@@ -152,7 +152,7 @@ pub fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
     print!("{report}");
 }
 
-fn test_name() -> String {
+pub fn test_name() -> String {
     std::thread::current().name().expect("a test's thread has its name").into()
 }
 
@@ -289,6 +289,25 @@ pub fn beside<T>(threads: usize, step: impl Fn(usize) + Sync, work: impl FnOnce(
         }
         wait_until("the threads to start", || started.load(SeqCst) == threads);
         work()
+    })
+}
+
+/// Runs `call`, and `meanwhile` while `node` holds it at `failpoint`.
+pub fn hold<T: Send>(
+    node: &Node,
+    failpoint: &str,
+    call: impl FnOnce() -> T + Send,
+    meanwhile: impl FnOnce(),
+) -> T {
+    let hits = || node.log().matches(&format!("failpoint {failpoint}\n")).count();
+    let before = hits();
+    node.set_failpoints(&format!("{failpoint} hold"));
+    std::thread::scope(|scope| {
+        let call = scope.spawn(call);
+        wait_until("the call to be held", || hits() > before);
+        meanwhile();
+        node.clear_failpoints();
+        call.join().unwrap()
     })
 }
 

@@ -25,6 +25,7 @@ use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 use super::attributes::RETRY;
 use super::inodes::{File, Inode};
+use super::pinners::Pinners;
 use super::receipts::WAIT_MAX;
 use super::{Cache, count};
 use crate::kernel::abi::NodeId;
@@ -54,6 +55,7 @@ pub struct Pages {
     closed_lockers: Cell<u32>,
     /// Whether any have been dropped since there was none.
     pub were_dropped: Cell<bool>,
+    pub pinners: Pinners,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
     turn: RwLock<()>,
     phase: Cell<Phase>,
@@ -394,7 +396,7 @@ impl Cache {
         }
     }
 
-    /// Before a file's lock goes: waits for its truncators, writes back and drops its pages, and sees to it that the
+    /// Before a file's lock goes: waits for its truncators and pinners, writes back and drops its pages, and sees to it that the
     /// kernel has its size, as the next holder takes for granted. Calls are served meanwhile, and may undo any of that.
     pub(super) async fn take_back_contents(&self, file: &File, recall: &Recall) {
         let is_exclusive = recall.held == Mode::Exclusive;
@@ -407,7 +409,8 @@ impl Cache {
             }
             failpoint("fuse.recall.before_pages").await;
         }
-        let give_up = now() + PUNCH_MAX;
+        let (began, is_patient) = (now(), Cell::new(is_exclusive));
+        let give_up = began + PUNCH_MAX;
         while !self.is_unmounted.get() {
             // A truncator may be waiting for a fill, which needs the exclusive lock if the file is mapped.
             if (is_exclusive || !file.is_mapped()) && file.has_truncators() {
@@ -417,6 +420,11 @@ impl Cache {
                 file.pages().enter(Phase::Draining);
                 let punched = file.pages().until(|| !file.is_being_punched());
                 recall.serving(timeout(PUNCH_MAX, punched).map(drop)).await;
+            } else if is_patient.get() && file.any_inode(is_wanted) && file.pages().pinners.hold_up(began) {
+                file.pages().enter(Phase::Open);
+                recall
+                    .serving(Box::pin(self.outlast_pinners(file, began)).map(|it| is_patient.set(it)))
+                    .await;
             } else if file.any_inode(is_wanted) {
                 file.pages().enter(Phase::Closed);
                 let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| is_wanted(inode)).collect();

@@ -18,6 +18,12 @@ use super::{Buffer, MappedPart};
 const SLEEP_POLLS_MAX: u32 = 50_000;
 const SLEEP_POLL: Duration = Duration::from_micros(100);
 
+/// The same for the sender of a fill, who need not wait for that.
+const FILL_POLLS_MAX: u32 = 8;
+
+/// `process_vm_writev` on i386. No other call has that number on x86-64.
+const COPY_ON_I386: libc::c_long = 348;
+
 /// A buffer may be a mapping of a file system that does not answer, and must not keep the node from leaving.
 const GATHER_MAX: Duration = Duration::from_secs(5);
 
@@ -32,14 +38,35 @@ pub(super) type Call = (libc::c_long, [u64; 6]);
 
 /// The call that `thread` is in, in our own numbers (see [`dialects`]). `None` for a worker of `io_uring` too.
 pub(super) fn registers(thread: u32) -> Option<Call> {
-    for _ in 0..SLEEP_POLLS_MAX {
-        let line = String::from_utf8(read(thread, "syscall")?).ok()?;
+    let line = call_line(thread, SLEEP_POLLS_MAX)?;
+    parse_registers(&line).map(|(call, place)| dialects::translate(thread, call, place))
+}
+
+/// What `/proc` says of the call in which `thread` sleeps: nothing if it may not be looked at. `None` if it keeps running.
+fn call_line(thread: u32, polls: u32) -> Option<String> {
+    for _ in 0..polls {
+        let line = read(thread, "syscall").and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
         if line.trim() != "running" {
-            return parse_registers(&line).map(|(call, place)| dialects::translate(thread, call, place));
+            return Some(line);
         }
         std::thread::sleep(SLEEP_POLL);
     }
     None
+}
+
+/// See [`Kernel::is_copying`](super::Kernel::is_copying). It reads no memory, since the thread may be in a fault.
+pub fn is_copying(thread: u32, must_be_pinning: bool) -> Option<bool> {
+    let number = parse_registers(&call_line(thread, FILL_POLLS_MAX)?).map(|((number, _), _)| number);
+    let is_in_call = number == Some(libc::SYS_process_vm_writev)
+        || cfg!(target_arch = "x86_64") && number == Some(COPY_ON_I386);
+    // A thread that has woken meanwhile shows no fault.
+    let reads_source = |stack: String| stack.contains("_fault") && !stack.contains("user_pages");
+    Some(is_in_call && !(must_be_pinning && stack(thread).is_some_and(reads_source)))
+}
+
+/// The kernel's functions in which `thread` sleeps. To read them takes `CAP_SYS_ADMIN` on the host.
+fn stack(thread: u32) -> Option<String> {
+    String::from_utf8(read(thread, "stack")?).ok()
 }
 
 /// The call, and its place in the program.
