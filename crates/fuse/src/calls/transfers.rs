@@ -184,7 +184,7 @@ impl Adapter {
             Piece::Written => (true, None),
             _ => self.put(inode, &open, &write, piece, is_inside, &sender).await?,
         };
-        if has(libc::O_DSYNC) {
+        if has(libc::O_DSYNC) || self.is_closed_unheard(&open, thread).await {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
         if self.interrupts.is_unwanted(request) {
@@ -325,6 +325,7 @@ impl Adapter {
         inode.locked_anew();
         let _allocating = (!keep_size).then(|| inode.size.allocating());
         failpoint("fuse.allocate.begin").await;
+        let must_confirm = self.is_closed_unheard(&open, request.header.thread).await;
         let punches = !matches!(how, Allocate::Reserve { .. });
         let bytes = offset..if punches { end } else { offset };
         let _changing = self.changing(file, Some(bytes), if keep_size { 0 } else { end }).await?;
@@ -347,6 +348,9 @@ impl Adapter {
         allocated.map_err(errno)?;
         if !keep_size {
             self.cache.raise_sizes(file, end, |_| true).await;
+        }
+        if must_confirm {
+            self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
         if is_stuck().await? {
             tracing::warn!(

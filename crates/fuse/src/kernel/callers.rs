@@ -69,6 +69,11 @@ fn stack(thread: u32) -> Option<String> {
     String::from_utf8(read(thread, "stack")?).ok()
 }
 
+/// Whether `thread` has no place in its program, as a worker of `io_uring` has none.
+pub(super) fn is_worker(thread: u32) -> bool {
+    call_line(thread, SLEEP_POLLS_MAX).is_some_and(|line| line.trim_end().ends_with(" 0x0"))
+}
+
 /// The call, and its place in the program.
 fn parse_registers(line: &str) -> Option<(Call, u64)> {
     let mut fields = line.split_ascii_whitespace();

@@ -39,6 +39,9 @@ use super::{
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
 
+/// After this long a writer is taken to have a direct descriptor, which costs only speed.
+const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
+
 /// An open `/dev/fuse`.
 pub struct Device {
     fd: AsyncFd<Arc<OwnedFd>>,
@@ -153,6 +156,20 @@ impl Kernel for Device {
         let look = tokio::task::spawn_blocking(move || writers::write_call(&write, needs_place));
         look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, whole: None, is_last: false }))
             .boxed_local()
+    }
+
+    fn uses_direct_descriptor(
+        &self,
+        thread: u32,
+        ino: u64,
+        has_other_writers: bool,
+    ) -> LocalBoxFuture<'static, bool> {
+        let connection = self.connection;
+        let look = tokio::task::spawn_blocking(move || {
+            writers::uses_direct_descriptor(thread, connection, ino, has_other_writers)
+        });
+        // The look may wait for a `munmap` or an `execve` that waits for this request.
+        allmend_env::timeout(LOOK_MAX, look).map(|it| !matches!(it, Ok(Ok(false)))).boxed_local()
     }
 
     fn asks_to_truncate(&self, thread: u32, size: u64) -> LocalBoxFuture<'static, Option<bool>> {

@@ -96,6 +96,17 @@ pub trait Kernel {
         Box::pin(async move { WriteCall { place, whole: None, is_last: true } })
     }
 
+    /// Whether `thread` is changing the file with the number `ino` through a direct descriptor of `io_uring`, whose close sends
+    /// no `FLUSH`. The file `has_other_writers` if it has been opened for writing more than once.
+    fn uses_direct_descriptor(
+        &self,
+        _thread: u32,
+        _ino: u64,
+        _has_other_writers: bool,
+    ) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Whether the program of `thread` has itself asked for the truncate to `size` that it is waiting for. `None` if that
     /// cannot be told.
     fn asks_to_truncate(&self, _thread: u32, _size: u64) -> LocalBoxFuture<'static, Option<bool>> {

@@ -5,11 +5,14 @@ use std::ops::Range;
 use bytes::Bytes;
 
 use super::abi::TRANSFER_BYTES_MAX;
-use super::callers::{Descriptors, Memory, registers, submissions};
+use super::callers::{Descriptors, Memory, is_worker, registers, submissions};
 use super::dialects::FOREIGN;
 use super::procfs::read;
 use super::submissions::{Operation, Submission, Submissions};
 use super::{Place, Write, WriteCall};
+
+/// So many of a program's descriptors are searched for one of a file.
+const DESCRIPTORS_MAX: usize = 1024;
 
 /// See [`Kernel::write_call`](super::Kernel::write_call).
 pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
@@ -123,6 +126,39 @@ fn whole(write: &Write, segments: &[Range<u64>], memory: &Memory) -> Option<Byte
     let room = limit.parse().unwrap_or(u64::MAX).saturating_sub(write.offset);
     let fits = total(segments) <= room.min(TRANSFER_BYTES_MAX as u64);
     fits.then(|| memory.gather(segments))?.filter(|it| it.starts_with(&write.data)).map(Bytes::from)
+}
+
+/// See [`Kernel::uses_direct_descriptor`](super::Kernel::uses_direct_descriptor). A ring's entries may be hidden or reused,
+/// so it is taken to unless its program is seen to have an ordinary descriptor.
+pub fn uses_direct_descriptor(thread: u32, connection: u32, ino: u64, has_other_writers: bool) -> bool {
+    let call = registers(thread);
+    // A thread that dumps core is in no call either, and has no descriptor.
+    if !call.map_or_else(|| is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter) {
+        return false;
+    }
+    let Some(seen) = submissions(thread, call, &Memory::of(thread)) else { return false };
+    let named = || seen.all.iter().filter(|it| it.operation == Operation::Write).map(|it| it.fd);
+    let open =
+        std::fs::read_dir(format!("/proc/{thread}/fdinfo")).into_iter().flatten().take(DESCRIPTORS_MAX);
+    let open = open.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    let mut descriptors = Descriptors::of(thread);
+    // The flags are in octal, and the last digit has the mode.
+    let writes_to_it = |fd| {
+        descriptors.field(fd, "ino:") == Some(ino)
+            && descriptors.field(fd, "flags:").is_some_and(|it| it % 10 != 0)
+            && descriptors
+                .field(fd, "mnt_id:")
+                .is_some_and(|mount| !is_of_another_volume(thread, mount, connection))
+    };
+    has_other_writers && named().any(|fd| fd.is_none()) || !named().flatten().chain(open).any(writes_to_it)
+}
+
+/// Whether the `mount` of `thread` is seen to be of FUSE, but not of this `connection`. Volumes have the same file numbers.
+fn is_of_another_volume(thread: u32, mount: u64, connection: u32) -> bool {
+    let mounts = std::fs::read(format!("/proc/{thread}/mountinfo")).unwrap_or_default();
+    let (start, device) = (format!("{mount} "), format!("0:{connection}"));
+    let is_foreign = |line: &str| line.contains(" - fuse") && line.split(' ').nth(2) != Some(&device);
+    String::from_utf8_lossy(&mounts).lines().find(|line| line.starts_with(&start)).is_some_and(is_foreign)
 }
 
 /// See [`Kernel::asks_to_truncate`](super::Kernel::asks_to_truncate).
