@@ -108,6 +108,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`process_vm_writev` into a shared mapping was lost](bug-a-copy-into-a-mapping-was-lost.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
+- [A ring was taken for idle, or not seen, and its read or append was lost](bug-a-ring-was-not-seen.md)
 - [The close of a direct descriptor of io_uring confirmed nothing](bug-a-rings-close-confirmed-nothing.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
 - [A store past the end of a file entered it when its node extended it](bug-a-store-past-the-end-entered-the-file.md)

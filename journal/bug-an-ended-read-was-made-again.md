@@ -1,6 +1,6 @@
 # A read that had long ended was made again, over synced stores
 
-Open for a ring that has other work under way.
+Open for a read that a worker makes, if a ring that has other work under way holds the old entry.
 
 ## How it showed
 
@@ -12,7 +12,7 @@ The node [writes a read's bytes to the mapped file itself](bug-read-into-a-mappi
 
 ## Fix
 
-A ring that has completed as much as was submitted is not looked at (`kernel/submissions.rs`).
+A ring that has completed as much as was submitted is not believed while another is busy (`kernel/submissions.rs`). Most reads [need no entry](bug-a-ring-was-not-seen.md) any more.
 
 ## What was tried
 

@@ -16,7 +16,7 @@ Keeping the lock until the reply is not enough: the node hears of the read only 
 without a write-back. If there has been one since a thread's previous read, the node finds the buffer in `/proc`, and writes the parts that are mapped to their
 files itself (`calls/pinned.rs`). It holds no lock meanwhile. A buffer that is mapped but cannot be placed fails the read.
 
-For AIO and io_uring it takes the buffer from what the caller has submitted, if all the reads there that could be this one agree. If they do not, or the list of segments may have
+A read by io_uring is [sent back](bug-a-ring-was-not-seen.md) if the kernel will make it again. For the others, and for AIO, the node takes the buffer from what the caller has submitted, if all the reads there that could be this one agree. If they do not, or the list of segments may have
 been reused, the read fails, but only once the node has dropped pages of a mapped file.
 
 ## What was tried

@@ -20,6 +20,7 @@ mod names;
 mod one_inode;
 mod rig;
 mod rights;
+mod rings;
 mod sizes;
 mod strays;
 mod syncing;

@@ -6,6 +6,9 @@
 //!
 //! But pinning makes a page dirty, so none is dropped without a write-back. If there has been one since a thread's
 //! previous read, we look where its buffer is, and write the bytes to the mapped file as its stores would have.
+//!
+//! The buffer of a read by `io_uring` can only be guessed. So wherever the kernel would make such a read again, it is sent
+//! back instead, until a try has met no write-back.
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
@@ -14,7 +17,7 @@ use std::time::Duration;
 use allmend_env::timeout;
 use allmend_fs::{Error, WriteAt};
 use bytes::Bytes;
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 
 use super::leaving::Stage;
@@ -24,6 +27,12 @@ use crate::kernel::Buffer;
 
 /// To forget a thread costs only another look at it.
 const THREADS_MAX: usize = 4096;
+
+/// How often a read is sent back before its buffer is guessed after all. The kernel allows 128 (`APOLL_MAX_RETRY`).
+const REPEATS_MAX: u32 = 8;
+
+/// From the second time on, recalls wait for the next try: for this long at first, and then for longer.
+const REPEAT_HOLD: Duration = Duration::from_millis(50);
 
 /// How often a read that waits for another mount looks whether this node is leaving.
 const LEAVING_POLL: Duration = Duration::from_millis(200);
@@ -35,6 +44,8 @@ pub struct Pins {
     files: RefCell<Vec<Weak<File>>>,
     /// The threads that have been answered since the last of those, so that their next buffer is pinned after it.
     safe_threads: RefCell<FxHashSet<u32>>,
+    /// How many reads of each thread have been sent back in a row.
+    repeats: RefCell<FxHashMap<u32, u32>>,
 }
 
 impl Pins {
@@ -43,6 +54,24 @@ impl Pins {
         if !self.any_is_mapped() || !self.files.borrow().iter().any(|it| it.as_ptr() == Rc::as_ptr(file)) {
             self.files.borrow_mut().retain(is_mapped);
             self.files.borrow_mut().push(Rc::downgrade(file));
+        }
+    }
+
+    /// Notes an answer, with which `thread` has had so many `repeats` in a row.
+    fn answer(&self, thread: u32, repeats: u32) {
+        let (mut safe, mut all) = (self.safe_threads.borrow_mut(), self.repeats.borrow_mut());
+        if safe.len().max(all.len()) >= THREADS_MAX {
+            safe.clear();
+            all.clear();
+        }
+        safe.insert(thread);
+        let before = if repeats == 0 { all.remove(&thread) } else { all.insert(thread, repeats) };
+        let files = self.files.borrow();
+        let files = files.iter().filter_map(Weak::upgrade);
+        if repeats > 1 {
+            files.for_each(|file| file.pages().pinners.expect_read(thread, REPEAT_HOLD * (repeats - 1)));
+        } else if before > Some(1) {
+            files.for_each(|file| file.pages().pinners.end_read(thread));
         }
     }
 
@@ -97,11 +126,18 @@ impl Adapter {
         }
         self.cache.hear_backlog().await;
         if self.pins.safe_threads.borrow().contains(&thread) {
+            self.pins.answer(thread, 0);
             return Ok(());
         }
         let bytes = offset..offset + data.len() as u64;
-        match self.cache.kernel.buffer_of(thread, source.file.id.block().0, bytes).await {
+        let repeats = self.pins.repeats.borrow().get(&thread).copied().unwrap_or(0);
+        let may_repeat = repeats == 0 || repeats < REPEATS_MAX && self.pins.any_has_lost_pages();
+        match self.cache.kernel.buffer_of(thread, source.file.id.block().0, bytes, may_repeat).await {
             Buffer::Elsewhere => {}
+            Buffer::Repeatable => {
+                self.pins.answer(thread, repeats + 1);
+                return Err(Errno::AGAIN);
+            }
             // A node that merely saves its stores drops nothing.
             Buffer::PerhapsMapped if !self.pins.any_has_lost_pages() => {}
             Buffer::MappedSomewhere | Buffer::PerhapsMapped => {
@@ -109,6 +145,7 @@ impl Adapter {
                     "a read of inode {} fails, since its buffer's pages may be gone",
                     source.file.id
                 );
+                self.pins.answer(thread, 0);
                 return Err(Errno::IO);
             }
             Buffer::Mapped(parts) => {
@@ -117,11 +154,7 @@ impl Adapter {
                 }
             }
         }
-        let mut safe = self.pins.safe_threads.borrow_mut();
-        if safe.len() >= THREADS_MAX {
-            safe.clear();
-        }
-        safe.insert(thread);
+        self.pins.answer(thread, 0);
         Ok(())
     }
 

@@ -37,9 +37,23 @@ const SEGMENTS_MAX: u64 = 1024;
 pub(super) type Call = (libc::c_long, [u64; 6]);
 
 /// The call that `thread` is in, in our own numbers (see [`dialects`]). `None` for a worker of `io_uring` too.
+///
+/// A ring also starts operations as its thread returns from any call, whose registers still show. That counts as
+/// `io_uring_enter`, and so does the work of a ring's polling thread.
 pub(super) fn registers(thread: u32) -> Option<Call> {
     let line = call_line(thread, SLEEP_POLLS_MAX)?;
-    parse_registers(&line).map(|(call, place)| dialects::translate(thread, call, place))
+    let call = parse_registers(&line).map(|(call, place)| dialects::translate(thread, call, place));
+    let is_working_for_a_ring = match stack(thread) {
+        Some(stack) => stack.contains("io_issue_sqe") && !stack.contains("io_wq_"),
+        None => call.is_some_and(|call| moves_no_files_bytes(thread, call)),
+    };
+    if is_working_for_a_ring { Some((libc::SYS_io_uring_enter, [0; 6])) } else { call }
+}
+
+/// Whether `call` reads or writes a pipe, a socket or the like, and so cannot have sent a request.
+fn moves_no_files_bytes(thread: u32, (number, [fd, ..]): Call) -> bool {
+    [libc::SYS_read, libc::SYS_readv, libc::SYS_write, libc::SYS_writev].contains(&number)
+        && std::fs::read_link(format!("/proc/{thread}/fd/{}", fd as i32)).is_ok_and(|it| it.is_relative())
 }
 
 /// What `/proc` says of the call in which `thread` sleeps: nothing if it may not be looked at. `None` if it keeps running.
@@ -120,20 +134,30 @@ pub(super) fn maps(thread: u32) -> String {
 }
 
 /// See [`Kernel::buffer_of`](super::Kernel::buffer_of).
-pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>) -> Buffer {
-    find_buffer(thread, &|it| it == connection, true, ino, bytes)
+pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>, may_repeat: bool) -> Buffer {
+    let rings = if may_repeat { Rings::Repeat } else { Rings::Search };
+    find_buffer(thread, &|it| it == connection, rings, ino, bytes)
 }
 
 /// The same among the mappings of the connections that are `chosen`. A ring is not looked at: its old entries would have
 /// bytes stored that nobody is reading.
 pub fn foreign_buffer_of(thread: u32, chosen: Chosen<'_>, ino: u64, bytes: Range<u64>) -> Buffer {
-    find_buffer(thread, chosen, false, ino, bytes)
+    find_buffer(thread, chosen, Rings::Ignore, ino, bytes)
 }
 
 /// Chooses among connections, by their numbers.
 type Chosen<'a> = &'a dyn Fn(u32) -> bool;
 
-fn find_buffer(thread: u32, chosen: Chosen<'_>, heeds_rings: bool, ino: u64, bytes: Range<u64>) -> Buffer {
+/// What is done about a read by `io_uring`.
+#[derive(PartialEq)]
+enum Rings {
+    Ignore,
+    Search,
+    /// Search only if the kernel would not make it again.
+    Repeat,
+}
+
+fn find_buffer(thread: u32, chosen: Chosen<'_>, rings: Rings, ino: u64, bytes: Range<u64>) -> Buffer {
     let mappings: Vec<_> = maps(thread).lines().filter_map(|line| shared_mapping(line, chosen)).collect();
     if mappings.is_empty() {
         return Buffer::Elsewhere;
@@ -141,12 +165,19 @@ fn find_buffer(thread: u32, chosen: Chosen<'_>, heeds_rings: bool, ino: u64, byt
     let (call, memory, mut descriptors) = (registers(thread), Memory::of(thread), Descriptors::of(thread));
     let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
     let Some((number, [fd, address, count, offset, ..])) = call.filter(|call| reads.contains(&call.0)) else {
-        let all = match call.map(|call| call.0) {
+        let Submissions { all, ended, .. } = match call.map(|call| call.0) {
             Some(FOREIGN) => return Buffer::PerhapsMapped,
-            number if !heeds_rings && number != Some(libc::SYS_io_submit) => return Buffer::Elsewhere,
-            _ => submissions(thread, call, &memory).unwrap_or_default().all,
+            Some(libc::SYS_io_uring_enter) if rings == Rings::Repeat => return Buffer::Repeatable,
+            number if rings == Rings::Ignore && number != Some(libc::SYS_io_submit) => {
+                return Buffer::Elsewhere;
+            }
+            _ => submissions(thread, call, &memory).unwrap_or_default(),
         };
-        return buffer_among(&all, &memory, &mut descriptors, &mappings, ino, bytes);
+        let mut among = |all| buffer_among(all, &memory, &mut descriptors, &mappings, ino, bytes.clone());
+        return among(&all).unwrap_or_else(|| match among(&ended) {
+            None | Some(Buffer::Elsewhere) => Buffer::Elsewhere,
+            Some(_) => Buffer::PerhapsMapped,
+        });
     };
     let segments = memory.buffer(!matches!(number, libc::SYS_read | libc::SYS_pread64), address, count);
     let mut field = |name| descriptors.field(fd as i32, name);
@@ -161,7 +192,7 @@ fn find_buffer(thread: u32, chosen: Chosen<'_>, heeds_rings: bool, ino: u64, byt
     }
 }
 
-/// The buffer is known if all the reads that could have asked for `bytes` agree on it.
+/// The buffer is known if all the reads that could have asked for `bytes` agree on it. `None` if there is no such read.
 fn buffer_among(
     all: &[Submission],
     memory: &Memory,
@@ -169,7 +200,7 @@ fn buffer_among(
     mappings: &[Mapping],
     ino: u64,
     bytes: Range<u64>,
-) -> Buffer {
+) -> Option<Buffer> {
     let (mut places, mut is_certain) = (Vec::new(), true);
     for read in all.iter().filter(|it| it.operation == Operation::Read) {
         let its_ino = read.fd.and_then(|fd| descriptors.field(fd, "ino:"));
@@ -186,11 +217,12 @@ fn buffer_among(
         }
     }
     places.dedup();
-    match places.len() {
+    Some(match places.len() {
+        0 => return None,
         _ if places.iter().all(Vec::is_empty) => Buffer::Elsewhere,
         1 if is_certain => Buffer::Mapped(places.remove(0)),
         _ => Buffer::PerhapsMapped,
-    }
+    })
 }
 
 /// A caller's memory.
@@ -326,6 +358,14 @@ mod tests {
         let found = parts(&[0x9000..0x9100, 0x2f00..0x3100, 0x1000..0x2000], &mappings, 0x180..0x400);
         let part = |bytes, address, offset| MappedPart { bytes, address, ino: 7, offset };
         assert_eq!(found, [part(0..0x80, 0x2f80, 0x9f80), part(0x180..0x280, 0x1000, 0x8000)]);
+    }
+
+    #[test]
+    fn a_read_of_a_pipe_has_sent_no_request() {
+        use std::os::fd::AsRawFd;
+        let (pipe, file) = (std::io::pipe().unwrap().0, File::open("/proc/self/exe").unwrap());
+        let is_innocent = |fd| moves_no_files_bytes(std::process::id(), (libc::SYS_read, [fd as u64; 6]));
+        assert_eq!([pipe.as_raw_fd(), file.as_raw_fd(), -1].map(is_innocent), [true, false, false]);
     }
 
     #[test]

@@ -187,9 +187,17 @@ impl Kernel for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
-    fn buffer_of(&self, thread: u32, ino: u64, bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
+    fn buffer_of(
+        &self,
+        thread: u32,
+        ino: u64,
+        bytes: Range<u64>,
+        may_repeat: bool,
+    ) -> LocalBoxFuture<'static, Buffer> {
         let connection = self.connection;
-        let look = tokio::task::spawn_blocking(move || callers::buffer_of(thread, connection, ino, bytes));
+        let look = tokio::task::spawn_blocking(move || {
+            callers::buffer_of(thread, connection, ino, bytes, may_repeat)
+        });
         look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
     }
 

@@ -123,8 +123,15 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
-    /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them.
-    fn buffer_of(&self, _thread: u32, _ino: u64, _bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
+    /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them. Only if it
+    /// `may_repeat` can the answer be [`Buffer::Repeatable`].
+    fn buffer_of(
+        &self,
+        _thread: u32,
+        _ino: u64,
+        _bytes: Range<u64>,
+        _may_repeat: bool,
+    ) -> LocalBoxFuture<'static, Buffer> {
         Box::pin(async { Buffer::Elsewhere })
     }
 
@@ -325,6 +332,8 @@ pub enum Buffer {
     MappedSomewhere,
     /// The same for an asynchronous read, where that is nothing unusual.
     PerhapsMapped,
+    /// Some may, but after `EAGAIN` its ring pins the buffer anew and asks again (`io_queue_async`). The program sees nothing of that.
+    Repeatable,
 }
 
 /// Some of the bytes of a `READ`, and their place in a mapped file.

@@ -50,6 +50,8 @@ impl Submission {
 #[derive(Default)]
 pub struct Submissions {
     pub all: Vec<Submission>,
+    /// Those of rings that look idle. That proves nothing: a message or a multishot operation adds completions.
+    pub ended: Vec<Submission>,
     /// Whether it may have a ring that cannot be read, as none can before Linux 6.10.
     pub has_hidden: bool,
 }
@@ -58,10 +60,10 @@ pub struct Submissions {
 pub fn of_aio(memory: &Memory, count: u64, address: u64) -> Option<Submissions> {
     let pointers = memory.words(address, count.min(BLOCKS_MAX) as usize)?;
     let all = pointers.into_iter().filter_map(|block| from_block(&memory.read(block, ENTRY_BYTES)?));
-    Some(Submissions { all: all.collect(), has_hidden: false })
+    Some(Submissions { all: all.collect(), ..Default::default() })
 }
 
-/// Those in the busy rings of `thread`. `None` if it may not be looked at, or shows no sign of a ring.
+/// Those in the rings of `thread`. `None` if it may not be looked at, or shows no sign of a ring.
 ///
 /// One that `is_in_a_ring` has one even if none is mapped: it may be in the program's own memory, or have been closed.
 pub fn of_rings(thread: u32, is_in_a_ring: bool, memory: &Memory) -> Option<Submissions> {
@@ -71,15 +73,20 @@ pub fn of_rings(thread: u32, is_in_a_ring: bool, memory: &Memory) -> Option<Subm
     if maps.is_empty() || !memory.is_open() || rings.is_empty() && !is_in_a_ring {
         return None;
     }
-    let mut found = Submissions { all: Vec::new(), has_hidden: rings.is_empty() };
+    let mut found = Submissions { has_hidden: rings.is_empty(), ..Default::default() };
+    let mut all_look_idle = true;
     for (ring, addresses) in rings {
         let entries = memory.read(addresses.start, (addresses.end - addresses.start) as usize);
         let counters = parts_at(&maps, 0).find(|it| it.0 == ring).and_then(|it| memory.read(it.1.start, 16));
-        match entries {
-            _ if counters.is_some_and(|it| is_idle(&it)) => {}
-            Some(entries) => found.all.extend(entries.chunks_exact(ENTRY_BYTES).filter_map(from_entry)),
-            None => found.has_hidden = true,
-        }
+        let looks_idle = counters.is_some_and(|it| looks_idle(&it));
+        let list = if looks_idle { &mut found.ended } else { &mut found.all };
+        list.extend(entries.iter().flat_map(|it| it.chunks_exact(ENTRY_BYTES)).filter_map(from_entry));
+        found.has_hidden |= entries.is_none() && !looks_idle;
+        all_look_idle &= looks_idle;
+    }
+    if is_in_a_ring && all_look_idle {
+        // One of them is not.
+        found.all = std::mem::take(&mut found.ended);
     }
     Some(found)
 }
@@ -89,7 +96,7 @@ fn parts_at(maps: &str, offset: u64) -> impl Iterator<Item = (&str, Range<u64>)>
 }
 
 /// Whether a ring has completed as much as was submitted. `struct io_rings` begins with the head and tail of each queue.
-fn is_idle(counters: &[u8]) -> bool {
+fn looks_idle(counters: &[u8]) -> bool {
     let (submitted, completed) = (field::<4>(counters, 4), field(counters, 12));
     submitted == completed && submitted != [0; 4]
 }
