@@ -79,10 +79,8 @@ impl Mapping {
         let from = libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: self.len };
         let to = libc::iovec { iov_base: self.start.cast(), iov_len: self.len };
         // SAFETY: exactly the mapping, to which no reference was ever handed out.
-        assert_eq!(
-            unsafe { libc::process_vm_writev(libc::getpid(), &from, 1, &to, 1, 0) },
-            self.len as isize
-        );
+        let count = unsafe { libc::process_vm_writev(libc::getpid(), &from, 1, &to, 1, 0) };
+        assert_eq!(count, self.len as isize);
     }
 
     /// Makes each page take a fill of its own.

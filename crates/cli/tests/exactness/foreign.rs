@@ -6,8 +6,8 @@ use std::process::Command;
 
 use allmend_torture::calls::Way;
 
-use crate::common::{Farm, Mapping, Process};
-use crate::rig::{PAGE, hold, read_write};
+use crate::common::{Farm, Mapping, Node, Process, wait_until};
+use crate::rig::{PAGE, read_write};
 
 /// Builds `foreign.c` for so many `bits`, as `job` on node 1. False if this machine cannot run it.
 fn build(farm: &Farm, bits: u32, call: &str) -> bool {
@@ -29,6 +29,25 @@ fn start_job(farm: &Farm) -> Process {
     let mut command = Command::new("bash");
     command.args(["-c", "exec ../1/job <source 1<>target"]).current_dir(farm.path(0, ""));
     farm.start(command)
+}
+
+/// Runs `call`, and `meanwhile` while `node` holds it at `failpoint`.
+pub fn hold<T: Send>(
+    node: &Node,
+    failpoint: &str,
+    call: impl FnOnce() -> T + Send,
+    meanwhile: impl FnOnce(),
+) -> T {
+    let hits = || node.log().matches(&format!("failpoint {failpoint}\n")).count();
+    let before = hits();
+    node.set_failpoints(&format!("{failpoint} hold"));
+    std::thread::scope(|scope| {
+        let call = scope.spawn(call);
+        wait_until("the call to be held", || hits() > before);
+        meanwhile();
+        node.clear_failpoints();
+        call.join().unwrap()
+    })
 }
 
 /// Whether the job says that it has read into its mapping while the pages went, and what the file then has.

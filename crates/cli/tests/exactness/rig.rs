@@ -292,25 +292,6 @@ pub fn beside<T>(threads: usize, step: impl Fn(usize) + Sync, work: impl FnOnce(
     })
 }
 
-/// Runs `call`, and `meanwhile` while `node` holds it at `failpoint`.
-pub fn hold<T: Send>(
-    node: &Node,
-    failpoint: &str,
-    call: impl FnOnce() -> T + Send,
-    meanwhile: impl FnOnce(),
-) -> T {
-    let hits = || node.log().matches(&format!("failpoint {failpoint}\n")).count();
-    let before = hits();
-    node.set_failpoints(&format!("{failpoint} hold"));
-    std::thread::scope(|scope| {
-        let call = scope.spawn(call);
-        wait_until("the call to be held", || hits() > before);
-        meanwhile();
-        node.clear_failpoints();
-        call.join().unwrap()
-    })
-}
-
 /// Keeps the processor for a moment, which differs from round to round so that a race is met at each of its steps.
 pub fn stagger(round: usize, longest: Duration) {
     let (began, delay) = (std::time::Instant::now(), longest * (round * 37 % 101) as u32 / 100);

@@ -15,7 +15,8 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use allmend_torture::calls::has_readable_io_uring;
 
 use crate::common::{Farm, Mapping, Setup, contents, wait_until};
-use crate::rig::{PAGE, beside, hold, read_write, test_name};
+use crate::foreign::hold;
+use crate::rig::{PAGE, beside, read_write, test_name};
 
 // Operations.
 const TIMEOUT: u8 = 11;
@@ -191,7 +192,8 @@ fn is_left_to_another_process() -> bool {
     let output = farm.run_command(command).expect_success();
     assert!(output.contains(" 1 passed"), "{output}");
     for report in output.lines().filter_map(|line| Some(&line[line.find("expected to fail")?..])) {
-        writeln!(std::io::stderr(), "{report}").unwrap();
+        // The harness would swallow a print.
+        std::io::stderr().write_all(format!("{report}\n").as_bytes()).unwrap();
     }
     true
 }
