@@ -34,7 +34,7 @@ fn start_job(farm: &Farm) -> Process {
 }
 
 /// Runs `call`, and `meanwhile` while `node` holds it at `failpoint`.
-fn hold<T: Send>(
+pub fn hold<T: Send>(
     node: &Node,
     failpoint: &str,
     call: impl FnOnce() -> T + Send,

@@ -152,7 +152,7 @@ pub fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
     print!("{report}");
 }
 
-fn test_name() -> String {
+pub fn test_name() -> String {
     std::thread::current().name().expect("a test's thread has its name").into()
 }
 

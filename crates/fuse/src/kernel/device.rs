@@ -32,12 +32,15 @@ use super::procfs::{self, Procfs};
 use super::reply::Reply;
 use super::timeouts::Timeouts;
 use super::{
-    Buffer, Credentials, Kernel, Place, Purpose, Rights, Sight, Walker, Write, WriteCall, callers, purposes,
-    walker, writers,
+    Buffer, Credentials, GRACE, Kernel, Place, Purpose, Rights, Sight, Walker, Write, WriteCall, callers,
+    purposes, walker, writers,
 };
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
+
+/// After this long a writer is taken to have a direct descriptor, which costs only speed.
+const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// An open `/dev/fuse`.
 pub struct Device {
@@ -143,10 +146,30 @@ impl Kernel for Device {
         look.map(|may| may.unwrap_or(true)).boxed_local()
     }
 
+    fn is_copying(&self, thread: u32, must_be_pinning: bool) -> LocalBoxFuture<'static, Option<bool>> {
+        // The look waits for a process that is in `execve`, and that may be waiting for a fill.
+        let look = tokio::task::spawn_blocking(move || callers::is_copying(thread, must_be_pinning));
+        allmend_env::timeout(GRACE, look).map(|it| it.ok()?.ok()?).boxed_local()
+    }
+
     fn write_call(&self, write: Write, needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let look = tokio::task::spawn_blocking(move || writers::write_call(&write, needs_place));
         look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, whole: None, is_last: false }))
             .boxed_local()
+    }
+
+    fn uses_direct_descriptor(
+        &self,
+        thread: u32,
+        ino: u64,
+        has_other_writers: bool,
+    ) -> LocalBoxFuture<'static, bool> {
+        let connection = self.connection;
+        let look = tokio::task::spawn_blocking(move || {
+            writers::uses_direct_descriptor(thread, connection, ino, has_other_writers)
+        });
+        // The look may wait for a `munmap` or an `execve` that waits for this request.
+        allmend_env::timeout(LOOK_MAX, look).map(|it| !matches!(it, Ok(Ok(false)))).boxed_local()
     }
 
     fn asks_to_truncate(&self, thread: u32, size: u64) -> LocalBoxFuture<'static, Option<bool>> {
@@ -179,9 +202,17 @@ impl Kernel for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
-    fn buffer_of(&self, thread: u32, ino: u64, bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
+    fn buffer_of(
+        &self,
+        thread: u32,
+        ino: u64,
+        bytes: Range<u64>,
+        may_repeat: bool,
+    ) -> LocalBoxFuture<'static, Buffer> {
         let connection = self.connection;
-        let look = tokio::task::spawn_blocking(move || callers::buffer_of(thread, connection, ino, bytes));
+        let look = tokio::task::spawn_blocking(move || {
+            callers::buffer_of(thread, connection, ino, bytes, may_repeat)
+        });
         look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
     }
 

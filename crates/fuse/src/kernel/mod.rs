@@ -85,10 +85,27 @@ pub trait Kernel {
         Box::pin(async { true })
     }
 
+    /// Whether `thread` sleeps in `process_vm_writev`. `None` if it does not sleep within a moment. If it `must_be_pinning`, a
+    /// wait for the bytes that it copies from does not count.
+    fn is_copying(&self, _thread: u32, _must_be_pinning: bool) -> LocalBoxFuture<'static, Option<bool>> {
+        Box::pin(async { Some(false) })
+    }
+
     /// The call that this request belongs to. To place an asynchronous one is costly, and is done only if it `needs_place`.
     fn write_call(&self, write: Write, _needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let place = if write.is_appender { Place::End } else { Place::Offset };
         Box::pin(async move { WriteCall { place, whole: None, is_last: true } })
+    }
+
+    /// Whether `thread` is changing the file with the number `ino` through a direct descriptor of `io_uring`, whose close sends
+    /// no `FLUSH`. The file `has_other_writers` if it has been opened for writing more than once.
+    fn uses_direct_descriptor(
+        &self,
+        _thread: u32,
+        _ino: u64,
+        _has_other_writers: bool,
+    ) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
     }
 
     /// Whether the program of `thread` has itself asked for the truncate to `size` that it is waiting for. `None` if that
@@ -122,8 +139,15 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
-    /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them.
-    fn buffer_of(&self, _thread: u32, _ino: u64, _bytes: Range<u64>) -> LocalBoxFuture<'static, Buffer> {
+    /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them. Only if it
+    /// `may_repeat` can the answer be [`Buffer::Repeatable`].
+    fn buffer_of(
+        &self,
+        _thread: u32,
+        _ino: u64,
+        _bytes: Range<u64>,
+        _may_repeat: bool,
+    ) -> LocalBoxFuture<'static, Buffer> {
         Box::pin(async { Buffer::Elsewhere })
     }
 
@@ -324,6 +348,8 @@ pub enum Buffer {
     MappedSomewhere,
     /// The same for an asynchronous read, where that is nothing unusual.
     PerhapsMapped,
+    /// Some may, but after `EAGAIN` its ring pins the buffer anew and asks again (`io_queue_async`). The program sees nothing of that.
+    Repeatable,
 }
 
 /// Some of the bytes of a `READ`, and their place in a mapped file.
