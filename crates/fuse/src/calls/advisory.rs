@@ -21,12 +21,15 @@ use crate::kernel::abi::{self, FileLock, LockIn, Opcode};
 use crate::kernel::reply::Reply;
 use crate::kernel::request::Request;
 
+/// A handle, and the owner of a lock.
+type Asker = (u64, u64);
+
 /// The requests that wait for a lock, by their number.
 #[derive(Default)]
 pub struct LockWaits {
     ends: RefCell<FxHashMap<u64, oneshot::Sender<Errno>>>,
     /// For each handle and owner that is asking for a lock, how often that owner has closed that handle meanwhile.
-    closes: RefCell<FxHashMap<(u64, u64), Rc<Cell<u64>>>>,
+    closes: RefCell<FxHashMap<Asker, Rc<Cell<u64>>>>,
 }
 
 impl LockWaits {
