@@ -7,7 +7,7 @@
 //!
 //! So a round costs the same however many calls starve, and one that finds too little moves nothing. The
 //! count is not taken at one instant, and blocks on the move can be missed. `NoSpace` therefore comes only
-//! from the second complete round that finds too little.
+//! from the second complete round that finds too little, with no change of view between them.
 //!
 //! A round waits for no file's lock (see `lock_waits`).
 
@@ -209,9 +209,11 @@ impl Fs {
 
     /// Tells the waiters what the round decided, and fetches the blocks of those that were granted theirs.
     async fn take_ration(&self, ration: &Ration) {
+        env::failpoint("fs.ration.begin").await;
         let (pool, waiters) = (&self.pool, &self.pool.waiters);
         pool.scarce_until.set(env::now() + if ration.is_scarce { FRUGAL } else { Duration::ZERO });
         let may_hold_up_a_lock = self.lock_waits.has_stuck_recall();
+        waiters.enter_view(self.cluster.view().number);
         for (ticket, share) in &ration.shares {
             waiters.note(*ticket, *share, ration.lock_wait_rounds, may_hold_up_a_lock);
         }

@@ -21,6 +21,8 @@ pub(super) struct Waiters {
     tickets_issued: Cell<u64>,
     /// Waiters with a lower ticket are *starving*: this node has searched for them, and found too little.
     starving_below: Cell<Ticket>,
+    /// The number of the view in which the last ration came.
+    view: Cell<u64>,
     /// Signalled when a waiter joins.
     pub came: Notify,
     /// Signalled when a search has left some waiters starving.
@@ -29,7 +31,7 @@ pub(super) struct Waiters {
 
 struct Waiter {
     want: Want,
-    /// How many complete rounds have found too little for it, since the last that was not complete.
+    /// How many complete rounds have found too little for it, since the last that was not complete, and in this view.
     shortfalls: u32,
     answer: oneshot::Sender<Result<Reservation>>,
 }
@@ -86,6 +88,14 @@ impl Waiters {
         }
         basket.approach(wanted);
         wanted.saturating_sub(basket.blocks())
+    }
+
+    /// Starts the counts of shortfalls again if the view has changed since the last round. The waits for locks that were
+    /// being sat out may have been given up then, or have died with their node, and their successors would pass for new.
+    pub fn enter_view(&self, number: u64) {
+        if self.view.replace(number) != number {
+            self.queue.borrow_mut().values_mut().for_each(|waiter| waiter.shortfalls = 0);
+        }
     }
 
     /// Notes what a round has decided for a waiter. One that is short for the second time is refused, but first sits out

@@ -168,6 +168,32 @@ fn space_behind_a_lock_that_is_slow_to_come_is_waited_for() {
     });
 }
 
+/// The wait for that lock is given up while any node is suspected, and no round need be under way to notice.
+#[test]
+fn space_behind_a_slow_lock_is_waited_for_though_a_node_is_suspected_between_two_rounds() {
+    on_volume(256 * MIB, async |rig| {
+        let [remover, job, writer] = [rig.mount().await, rig.mount().await, rig.mount().await];
+        let bystander = rig.mount().await.host;
+        let old =
+            job.run(async |fs| fs.open(put(fs, fs.root(), "old", &noise(0, 4 * MIB)).await.unwrap()).await);
+        let (old, frame) = (old.await.unwrap().0, remover.run(fill).await);
+        remover.run(async |fs| fs.unlink(fs.root(), b"old").await.unwrap()).await;
+        let (host, rations) = (job.host, Rc::new(Cell::new(0)));
+        job.run(async move |fs| fs.write(&old, WriteAt::Offset(0), b"x").await.unwrap()).await;
+        let counted = rations.clone();
+        sim::on_failpoint(move |at, name| match name {
+            "fs.handoff.before_write_back" if at == host => Some(Fault::Delay(3 * SECOND)),
+            "fs.ration.begin" if at == bystander && counted.replace(counted.get() + 1) == 5 => {
+                Some(Fault::PauseFor(Duration::from_millis(400)))
+            }
+            _ => None,
+        });
+        write_frame(&writer, frame).await.unwrap();
+        assert!(rations.get() > 5, "the bystander was never paused");
+        sim::on_failpoint(|_, _| None);
+    });
+}
+
 #[test]
 fn an_owner_can_leave_while_a_forwarded_call_waits_for_space() {
     on_volume(256 * MIB, async |rig| {
