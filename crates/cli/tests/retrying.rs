@@ -41,6 +41,34 @@ fn a_path_may_begin_with_a_moved_directory() {
     farm.finish();
 }
 
+/// The two paths of a rename can lead to different inodes of one directory, and the other way round in its second try.
+#[test]
+fn a_directory_is_renamed_to_its_own_name_whichever_inode_of_its_parent_each_path_finds() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    farm.shell("mkdir -p 1/old/dir/inner");
+    let enter = |dir: &File, name| rustix::fs::openat(dir, name, OFlags::PATH, 0.into()).unwrap();
+    let mut first = enter(&File::open(farm.path(1, "old")).unwrap(), "dir");
+    let mut second = with_immovable_entry(&farm, |new| enter(new, "dir"));
+    let [from, to] = [&first, &second].map(|dir| format!("/proc/self/fd/{}/inner", dir.as_raw_fd()));
+    node.set_failpoints("fuse.rename.begin hold");
+    let outcome = thread::scope(|scope| {
+        let caller = scope.spawn(|| rustix::fs::rename(from, to));
+        wait_until("the first attempt", || {
+            node.log().contains("failpoint fuse.rename.begin") || caller.is_finished()
+        });
+        let spare = first.try_clone().unwrap();
+        rustix::io::dup2(&second, &mut first).unwrap();
+        rustix::io::dup2(&spare, &mut second).unwrap();
+        node.clear_failpoints();
+        caller.join().unwrap()
+    });
+    assert_eq!(outcome, Ok(()));
+    assert!(farm.path(1, "new/dir/inner").is_dir());
+    drop((first, second));
+    farm.finish();
+}
+
 #[test]
 fn a_file_that_is_replaced_under_both_attempts_is_found_however_long_each_takes() {
     let farm = Farm::new(2);
