@@ -16,11 +16,18 @@ Mappings and `SEEK_END` go by the same size.
 
 Fills still stop waiting for such a writer after a second, since it may sleep on one of their pages. But the node follows it until it has left its call, and then measures the size anew.
 
+The simulator then found that the node does not always see it leave (seed 61036724 of `--syscalls`, on `e2fdc14`). The writer had raised the size, returned, and faulted on a page that another thread was reading.
+That sends no request, so it still seemed asleep in its write, and a second later the page was filled with zeros from past the end. Now each look at a writer is also a look at the size, if that has been measured behind it (`notice_late_raise`).
+
 ## What was tried
 
-That leaves the moment until the node sees it leave, or has its next request. To count its size as raised throughout would keep the read that it sleeps on from being answered.
+That leaves the moment until the node's next look, or the writer's next request. To count its size as raised throughout would keep the read that it sleeps on from being answered.
 
 ## Test
 
-`the_size_is_in_doubt_once_a_writer_has_woken_that_slept_for_seconds`, in `crates/fuse/src/cache/size/tests.rs`.
+`the_size_is_in_doubt_once_a_writer_has_woken_that_slept_for_seconds` and `the_size_is_in_doubt_once_a_writer_has_raised_it_and_gone_to_sleep_on_a_page`, in `crates/fuse/src/cache/size/tests.rs`.
 `the_size_is_in_doubt_at_the_very_moment_when_such_a_writer_wakes` there is expected to fail.
+
+## Cost
+
+A call of the node's own on its mount every 10 ms, for as long as a fill waits for such a writer or that sleeps on.

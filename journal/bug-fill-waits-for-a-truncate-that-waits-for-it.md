@@ -1,6 +1,6 @@
 # Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back
 
-The old bytes are fixed. The stall is open on a machine that is badly overloaded.
+The old bytes are fixed. The stall is open on a machine that is badly overloaded, and very rarely on any.
 
 ## How it showed
 
@@ -35,6 +35,9 @@ that, and after 0.25 s it was taken to be behind the call that waited for it. An
 Now the node reads from `/proc/TID/wchan` whether the thread sleeps on a page, and if so waits for 4 s. Nor does a size that is lowered only for an append's sake overtake anybody.
 In 3,000 such seeds, 9 threads were then overtaken where 48 had been, and one fill gave up where 8 had.
 
+The simulator found one way that needs no overload (seed 61059323 of `--syscalls`, on `e2fdc14`). Another node emptied the file, and the node's own `stat` slept on a page that a `splice` was reading. A late writer raised the size behind it.
+An allocation then kept the size from being lowered again, so it was let go ahead of the `stat`, and extended the file over that page. Zeros there could get a store that the `stat` would erase, so the `splice` failed with `EIO` after 11 s.
+
 ## What was tried
 
 The wait cannot be without limit: the thread may have left its call, and sleep on another file's page, whose node waits likewise for this one.
@@ -44,6 +47,7 @@ And a truncate that holds up the write-back for which the node's own `stat` wait
 
 `truncates_that_overlap_do_not_stall_a_mapping`, which is expected to fail now and then, and `bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_name` in `exactness::mappings`, and
 `a_write_does_not_raise_the_size_behind_a_thread_that_is_still_lowering_it` and `a_truncator_is_not_overtaken_while…` in `crates/fuse/src/cache/size/tests.rs`.
+`a_mapped_page_is_filled_though_an_allocation_has_overtaken_the_thread_that_sleeps_on_it` there is expected to fail.
 
 ## Cost
 

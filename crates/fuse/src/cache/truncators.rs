@@ -282,6 +282,17 @@ impl Cache {
         });
     }
 
+    /// The size may have been measured while a writer slept. That thread may since have raised it, left its call, and gone
+    /// to sleep on a page in its next, with no request to tell of that.
+    async fn notice_late_raise(&self, inode: &Inode, truncator: &Truncator) {
+        if let Clears::Written(written) = &truncator.clears
+            && !inode.size.may_be_above(written.end.saturating_sub(1))
+            && self.size_of(inode).await.is_some_and(|seen| seen >= written.end)
+        {
+            inode.size.may_rise_to(written.end);
+        }
+    }
+
     /// Whoever clears pages runs, or sleeps uninterruptibly, in the kernel. It sleeps only on a page that is locked or
     /// being written back. If no request of ours explains that, then another thread has the page and is about to run.
     async fn follow(&self, inode: &Inode, truncator: &Truncator) {
@@ -297,6 +308,7 @@ impl Cache {
             let looked = now();
             let sight =
                 timeout(WAIT_MAX, self.kernel.look_at(receipt.thread())).await.unwrap_or(Sight::Hidden);
+            self.notice_late_raise(inode, truncator).await;
             truncator.seen_asleep.set(matches!(sight, Sight::Blocked).then_some(looked));
             match sight {
                 Sight::Elsewhere => return,

@@ -205,6 +205,23 @@ fn the_size_is_in_doubt_at_the_very_moment_when_such_a_writer_wakes() {
     });
 }
 
+/// A thread that faults on a page which another has locked sends no request, and looks as if it were still in its write.
+#[test]
+fn the_size_is_in_doubt_once_a_writer_has_raised_it_and_gone_to_sleep_on_a_page() {
+    for page in [0..4096, 8192..12288] {
+        play(async |kernel, cache, inode| {
+            cache.written_by(inode, 8192..8200, 7).await;
+            assert_eq!(cache.measure(inode).await, Some(0));
+            kernel.size.set(8200);
+            let (_fill, arrived) = (cache.begin_fill(inode, page.clone(), 1), now());
+            while cache.would_be_spoilt(inode, &page, &[], arrived) {
+                sleep(RETRY / 2).await;
+            }
+            assert!(!inode.size.is_up_to(0, true), "it passes for exact at {page:?}");
+        });
+    }
+}
+
 #[test]
 fn no_news_overtakes_a_reply_whose_thread_waits_for_a_processor() {
     play(async |kernel, cache, inode| {
@@ -320,6 +337,40 @@ fn a_truncate_does_not_wait_for_a_thread_that_sleeps_on_a_page_which_waits_for_t
         }
         assert!(!cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()), "it may extend the file");
     });
+}
+
+#[test]
+fn a_mapped_page_is_filled_though_an_allocation_has_overtaken_the_thread_that_sleeps_on_it() {
+    allmend_env::known_bug(
+        "bug-fill-waits-for-a-truncate-that-waits-for-it",
+        "each waits for the other",
+        || {
+            play(async |kernel, cache, inode| {
+                let _mapper = cache.add_mapper(&inode.file).await;
+                // A late writer has raised the size again behind the thread that lowered it.
+                cache.lowered_by(inode, 0, OWN);
+                cache.extended_by(inode, 8704, 7);
+                cache.receipts.heard_from(7);
+                kernel.size.set(8704);
+                let (_fill, _allocating) = (cache.begin_fill(inode, 0..4096, 1), inode.size.allocating());
+                let fill = async {
+                    loop {
+                        cache.approach(inode, 0, true).await;
+                    }
+                };
+                tokio::select! {
+                    _ = fill => {}
+                    () = cache.outlast_truncators(&inode.file) => {}
+                }
+                // The allocation has now extended the file over the page.
+                sleep(EFFORT_MAX).await;
+                assert!(
+                    !cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()),
+                    "each waits for the other"
+                );
+            });
+        },
+    );
 }
 
 #[test]
