@@ -80,6 +80,18 @@ impl Census {
         self.idents.get(&file).copied()
     }
 
+    /// Identifies each open file that lookups have given only a placeholder, by the group that `fstat` has shown.
+    fn recognise_open_files(&mut self, records: &[Record]) {
+        for record in records {
+            if let (Some(file), Ok(Answer::Attr(attr))) = (record.file, &record.result)
+                && let Some((ident, ..)) = self.made.get(&attr.gid)
+                && !self.idents.values().any(|known| known == ident)
+            {
+                self.idents.entry(file).or_insert(*ident);
+            }
+        }
+    }
+
     /// Identifies each file that a lookup has found and whose group no reply has shown: its maker got no answer.
     /// A wrong choice among several makers can only fail the seed, since the history must still have an order.
     fn infer_idents(&mut self, records: &[Record]) {
@@ -155,6 +167,7 @@ impl Syscalls {
             self.records.borrow().iter().any(|it| matches!(it.call, Call::Link) && it.sent_change);
         census.idents.extend(layout.commons.iter().map(|common| (common.known.id, common.known.ident)));
         census.idents.insert(layout.root, Ident { serial: 0, kind: Kind::Common });
+        census.recognise_open_files(&self.records.borrow());
         census.infer_idents(&self.records.borrow());
         let mut subjects = BTreeMap::<Subject, Vec<Part>>::new();
         for record in self.records.take() {
