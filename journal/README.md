@@ -91,6 +91,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
+- [A read showed a write without the store that had come before it](bug-a-read-showed-a-write-without-an-earlier-store.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
 - [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
 - [getcwd on a paused node shows a moved directory's old path](bug-getcwd-on-a-paused-node-shows-the-old-path.md)
@@ -171,6 +172,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
+- [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
@@ -185,6 +187,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A load driver that had stalled took the others for dead](bug-a-stalled-load-driver-took-the-others-for-dead.md)
 - [A `stat` beside an extending truncate showed a size of long ago](bug-a-stat-beside-a-truncate-showed-an-old-size.md)
 - [A `stat` through a moved directory and its child said `ESTALE`](bug-a-stat-through-two-moved-directories-said-estale.md)
+- [A suspicion between two rounds made a volume with room say `ENOSPC`](bug-a-suspicion-between-two-rounds-said-enospc.md)
 - [A test killed a job that was already exiting](bug-a-test-killed-a-job-that-was-already-exiting.md)
 - [A test stopped the owner of the root directory, and waited for it](bug-a-test-stopped-the-owner-of-the-root.md)
 - [A test waited for a node whose mount another namespace held](bug-a-test-waited-for-a-mount-that-a-stranger-held.md)

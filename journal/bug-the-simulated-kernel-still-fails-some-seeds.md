@@ -27,6 +27,23 @@ In those files. Since then no wrong byte or size has shown in 8,000 seeds, nor i
 a `rename` said `ESTALE`, [a lookup overtook a new owner](bug-a-lookup-overtook-a-new-owner.md), and a create in a removed directory was refused by [the mode that its node last saw](bug-a-removed-fifo-shows-old-attributes.md), which is an open bug.
 Of 3,000 more seeds, one showed [zeros past the end](bug-a-writer-woke-and-raised-the-size-unseen.md), which is open too.
 
+## The campaigns of `e2fdc14`
+
+These are all the seeds that failed among the first 110,000 from 61000000, with `--syscalls`, and among the first 70,000 from 60000000, without. Where a row says mended, the seed was run again on that commit
+with the fix. It kept its course up to the fault, and passed.
+
+| Seed | What failed | Why | State |
+|---|---|---|---|
+| 61064904 | Two stores vanished. | A punch of their page on the same machine had been answered, and slept on another page for 0.8 s before it cleared theirs. | [Known, and open](bug-stores-zeroed-a-synced-write.md) |
+| 61068194 | A read showed a write without an earlier store. | Both came between the write-back of its pages and the read itself. | [New, and open](bug-a-read-showed-a-write-without-an-earlier-store.md) |
+| 61036724 | A mapping and a `splice` gave zeros from past the end. | A writer had raised the size late, and seemed still asleep in its write. | [A new way into a known bug; mended](bug-a-writer-woke-and-raised-the-size-unseen.md) |
+| 61036989 | A `rename` said `ESTALE`. | Its paths found two inodes of one parent, and the other way round in its second try. | [New; mended](bug-a-rename-to-its-own-name-said-estale.md) |
+| 61059323 | A `splice` said `EIO` after 11 s. | An allocation had overtaken the node's own `stat`, which slept on that page. | [A new way into a known bug; open](bug-fill-waits-for-a-truncate-that-waits-for-it.md) |
+| 61111834 | A path from a removed directory said `EACCES`. | Its node went by the mode that it had last seen. The node that had changed the mode and removed it was dead. | [Known, and open](bug-a-removed-fifo-shows-old-attributes.md) |
+| 61112256 | `fstat` seemed to show another file's group. | The answer was right. Every lookup had given a placeholder, and the check guessed wrongly which of a dead node's unanswered calls had made the file. | The simulator's fault; mended. It now takes the group from `fstat` before it guesses (`recognise_open_files`). |
+| 61008469 | Undecided. | The search gave up, so the history may be right or wrong. | [Known](bug-the-search-gives-up-on-a-right-history.md); not traced |
+| 60026892 | A false `ENOSPC`. | A wait for a deleted file's lock was given up between two rounds. | [New; mended](bug-a-suspicion-between-two-rounds-said-enospc.md) |
+
 ## What was tried
 
 The check allows two things that it once did not: the later stores above, and an old size while a call whose node has died has yet to return. With both taken back, 5,000 seeds still showed no wrong byte or size.

@@ -2,6 +2,7 @@
 
 use std::ops::{ControlFlow, Range};
 
+use allmend_env::failpoint;
 use allmend_format::FileId;
 use allmend_format::inode::{FileKind, Flag};
 use allmend_format::item::Mapping;
@@ -18,6 +19,7 @@ use crate::{Error, Fs, Handle, Result, Seek};
 impl Fs {
     /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
     pub async fn read(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
+        failpoint("fs.read.begin").await;
         restart_if_void(async || self.read_locked(&self.shared(handle.file()).await?, offset, length).await)
             .await
     }
