@@ -37,6 +37,7 @@ In 3,000 such seeds, 9 threads were then overtaken where 48 had been, and one fi
 
 The simulator found one way that needs no overload (seed 61059323 of `--syscalls`, on `e2fdc14`). Another node emptied the file, and the node's own `stat` slept on a page that a `splice` was reading. A late writer raised the size behind it.
 An allocation then kept the size from being lowered again, so it was let go ahead of the `stat`, and extended the file over that page. Zeros there could get a store that the `stat` would erase, so the `splice` failed with `EIO` after 11 s.
+In seed 61107470 a truncate was let go ahead instead, and another node extended the file.
 
 ## What was tried
 

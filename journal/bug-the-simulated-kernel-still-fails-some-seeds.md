@@ -39,6 +39,8 @@ with the fix. It kept its course up to the fault, and passed.
 | 61036724 | A mapping and a `splice` gave zeros from past the end. | A writer had raised the size late, and seemed still asleep in its write. | [A new way into a known bug; mended](bug-a-writer-woke-and-raised-the-size-unseen.md) |
 | 61036989 | A `rename` said `ESTALE`. | Its paths found two inodes of one parent, and the other way round in its second try. | [New; mended](bug-a-rename-to-its-own-name-said-estale.md) |
 | 61059323 | A `splice` said `EIO` after 11 s. | An allocation had overtaken the node's own `stat`, which slept on that page. | [A new way into a known bug; open](bug-fill-waits-for-a-truncate-that-waits-for-it.md) |
+| 61107470 | The same. | The same, but a truncate had overtaken it, and another node then extended the file. | [The same](bug-fill-waits-for-a-truncate-that-waits-for-it.md) |
+| 61136049 | A load got `SIGBUS` at the old end. | A writer's node had died 0.8 ms before, when it had shown the extension to a reader of its own and had yet to announce it. The write was then lost. | [Known, and open](bug-killed-extension-is-announced-late.md) |
 | 61111834 | A path from a removed directory said `EACCES`. | Its node went by the mode that it had last seen. The node that had changed the mode and removed it was dead. | [Known, and open](bug-a-removed-fifo-shows-old-attributes.md) |
 | 61112256 | `fstat` seemed to show another file's group. | The answer was right. Every lookup had given a placeholder, and the check guessed wrongly which of a dead node's unanswered calls had made the file. | The simulator's fault; mended. It now takes the group from `fstat` before it guesses (`recognise_open_files`). |
 | 61008469 | Undecided. | The search gave up, so the history may be right or wrong. | [Known](bug-the-search-gives-up-on-a-right-history.md); not traced |
