@@ -91,7 +91,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
-- [A read showed a write without the store that had come before it](bug-a-read-showed-a-write-without-an-earlier-store.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
 - [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
 - [getcwd on a paused node shows a moved directory's old path](bug-getcwd-on-a-paused-node-shows-the-old-path.md)
@@ -171,6 +170,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
+- [A read showed a write without the store that had come before it](bug-a-read-showed-a-write-without-an-earlier-store.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
 - [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)

@@ -29,13 +29,13 @@ Of 3,000 more seeds, one showed [zeros past the end](bug-a-writer-woke-and-raise
 
 ## The campaigns of `e2fdc14`
 
-These are all the seeds that failed among the first 110,000 from 61000000, with `--syscalls`, and among the first 70,000 from 60000000, without. Where a row says mended, the seed was run again on that commit
+These are all the seeds that failed among the first 150,000 from 61000000, with `--syscalls`, and among the first 100,000 from 60000000, without. Where a row says mended, the seed was run again on that commit
 with the fix. It kept its course up to the fault, and passed.
 
 | Seed | What failed | Why | State |
 |---|---|---|---|
 | 61064904 | Two stores vanished. | A punch of their page on the same machine had been answered, and slept on another page for 0.8 s before it cleared theirs. | [Known, and open](bug-stores-zeroed-a-synced-write.md) |
-| 61068194 | A read showed a write without an earlier store. | Both came between the write-back of its pages and the read itself. | [New, and open](bug-a-read-showed-a-write-without-an-earlier-store.md) |
+| 61068194 | A read showed a write without an earlier store. | Both came between the write-back of its pages and the read itself. | [New; mended](bug-a-read-showed-a-write-without-an-earlier-store.md) |
 | 61036724 | A mapping and a `splice` gave zeros from past the end. | A writer had raised the size late, and seemed still asleep in its write. | [A new way into a known bug; mended](bug-a-writer-woke-and-raised-the-size-unseen.md) |
 | 61036989 | A `rename` said `ESTALE`. | Its paths found two inodes of one parent, and the other way round in its second try. | [New; mended](bug-a-rename-to-its-own-name-said-estale.md) |
 | 61059323 | A `splice` said `EIO` after 11 s. | An allocation had overtaken the node's own `stat`, which slept on that page. | [A new way into a known bug; open](bug-fill-waits-for-a-truncate-that-waits-for-it.md) |

@@ -374,25 +374,23 @@ fn expect_no_second_read(prepare: impl FnOnce()) {
 
 #[test]
 fn a_read_that_shows_a_write_shows_the_store_that_came_before_it() {
-    allmend_env::known_bug("bug-a-read-showed-a-write-without-an-earlier-store", "without the store", || {
-        let farm = Farm::new(1);
-        let node = farm.node(0);
-        fs::write(node.path("file"), [0; 1]).unwrap();
-        let file = read_write(&node.path("file"));
-        let (mapping, mut seen) = (Mapping::new(&file, PAGE, true), [0; 2 * PAGE]);
-        node.set_failpoints("fs.read.begin hold");
-        let length = std::thread::scope(|scope| {
-            let reader = scope.spawn(|| file.read_at(&mut seen, 0).unwrap());
-            node.wait_for_failpoint("fs.read.begin");
-            mapping.set(0, 1);
-            file.write_all_at(&[2], PAGE as u64).unwrap();
-            node.clear_failpoints();
-            reader.join().unwrap()
-        });
-        assert!(length == 1 || (seen[0], seen[PAGE]) == (1, 2), "it shows the write without the store");
-        drop((mapping, file));
-        farm.finish();
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    fs::write(node.path("file"), [0; 1]).unwrap();
+    let file = read_write(&node.path("file"));
+    let (mapping, mut seen) = (Mapping::new(&file, PAGE, true), [0; 2 * PAGE]);
+    node.set_failpoints("fs.read.begin hold");
+    let length = std::thread::scope(|scope| {
+        let reader = scope.spawn(|| file.read_at(&mut seen, 0).unwrap());
+        node.wait_for_failpoint("fs.read.begin");
+        mapping.set(0, 1);
+        file.write_all_at(&[2], PAGE as u64).unwrap();
+        node.clear_failpoints();
+        reader.join().unwrap()
     });
+    assert!(length == 1 || (seen[0], seen[PAGE]) == (1, 2), "it shows the write without the store");
+    drop((mapping, file));
+    farm.finish();
 }
 
 /// The kernel clears its pages of a hole after the node has answered, and holds nothing against a fault meanwhile.

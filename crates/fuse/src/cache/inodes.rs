@@ -60,6 +60,8 @@ pub struct File {
     pub receipts: Receipts,
     /// Held by whoever may change its size, or give the kernel a smaller one.
     pub resizing: tokio::sync::Mutex<()>,
+    /// How many changes of its bytes or size have begun while it may have had dirty pages.
+    pub changes_beside_stores: Cell<u64>,
     pub(super) pages: OnceCell<Box<Pages>>,
     /// Of a directory, what makes its movers wait for this node.
     pub presence: OnceCell<Option<Rc<Presence>>>,
@@ -95,6 +97,13 @@ impl File {
 
     pub fn any_inode(&self, condition: impl Fn(&Inode) -> bool) -> bool {
         self.inodes.borrow().values().filter_map(Weak::upgrade).any(|inode| condition(&inode))
+    }
+
+    /// Notes that a call is about to change its bytes or its size.
+    pub fn note_change(&self) {
+        if self.is_mapped() && self.has_pages() {
+            self.changes_beside_stores.update(|count| count + 1);
+        }
     }
 
     pub fn has_aliases(&self) -> bool {
@@ -151,8 +160,8 @@ impl Inodes {
     /// Makes an inode for a reply, which is counted. It has no name yet.
     pub fn add(&mut self, id: FileId, attributes: Attributes) -> Rc<Inode> {
         let new_file = || {
-            let (inodes, receipts, resizing, pages, presence) = Default::default();
-            Rc::new(File { id, inodes, receipts, resizing, pages, presence })
+            let (inodes, receipts, resizing, changes_beside_stores, pages, presence) = Default::default();
+            Rc::new(File { id, inodes, receipts, resizing, changes_beside_stores, pages, presence })
         };
         self.last_id += 1;
         let inode = Rc::new(Inode {

@@ -241,6 +241,9 @@ impl Cache {
             if let Some(alone) = self.try_resizing(&inode.file).await
                 && !(truncates && inode.has_alias_with_pages())
             {
+                if truncates {
+                    inode.file.note_change();
+                }
                 return alone;
             }
         }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Bug, failpoint, now, planted, sleep};
+use allmend_env::{Bug, failpoint, now, planted, reached, sleep};
 use allmend_fs::{Allocate, Caller, Error, Seek, WriteAt};
 use bytes::Bytes;
 use rustix::io::Errno;
@@ -37,11 +37,19 @@ impl Adapter {
             return self.fill(inode, &open, bytes, request).await;
         }
         failpoint("fuse.read.direct").await;
+        let changes = inode.file.changes_beside_stores.get();
         if inode.file.is_mapped() {
             // `fuse_direct_io` has written back only the pages of its own inode, and that may be a while ago.
-            self.cache.drop_pages(&inode.file, bytes, |_| true).await;
+            self.cache.drop_pages(&inode.file, bytes.clone(), |_| true).await;
         }
-        let data = self.fs.read(&open.handle, offset, size as usize).await.map_err(errno)?;
+        let read = async || self.fs.read(&open.handle, offset, size as usize).await.map_err(errno);
+        let mut data = read().await?;
+        if inode.file.changes_beside_stores.get() != changes {
+            // It may show such a change, and not a store that came before that.
+            reached("a read was made again with its pages kept away");
+            let _changing = Box::pin(self.changing(&inode.file, Some(bytes))).await?;
+            data = Box::pin(read()).await?;
+        }
         if !self.interrupts.is_abandoned(request) {
             self.keep_if_pinned(inode, offset, &data, request.header.thread).await?;
         }
@@ -222,6 +230,7 @@ impl Adapter {
             let data = whole.unwrap_or_else(|| write.data.clone());
             let bytes = offset..offset + data.len() as u64;
             let changing = self.changing(file, (at != WriteAt::End).then_some(bytes)).await?;
+            file.note_change();
             match self.fs.write_for(&open.handle, at, &data, sender).await {
                 Err(Error::Displaced) if at == WriteAt::EndAt(offset) => drop(changing),
                 outcome => break (changing, data, outcome),
@@ -308,6 +317,7 @@ impl Adapter {
         failpoint("fuse.allocate.begin").await;
         let punches = !matches!(how, Allocate::Reserve { .. });
         let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
+        file.note_change();
         let _punching = punches.then(|| file.punching());
         let is_stuck = async || {
             if !punches || keep_size || !inode.size.may_be_above(end) {
