@@ -45,8 +45,6 @@ oldest write in doubt was sent. Otherwise a fencer may have taken the old path's
 With only one other path none of that matters: any GOOD has taken that path's registration, and [is a proof by itself](bug-one-reset-led-to-a-storm-of-them.md).
 If the reset is refused, a key that was gone already is forgiven too, provided that the node's slot then shows no fencer's note.
 
-**A commit** is the exception. It [is sent again at once](bug-a-hung-controller-held-up-bystanders.md#fix), and it is the next change of its sectors that waits for the drain.
-
 **COMPARE AND WRITE** is a write like any other. After a second attempt a miscompare may be its own first one, so it is flushed and read again, as before.
 **Read, flush, act:** a flush goes to every path that carries data, and the session number rises whenever that set changes or one of them reconnects.
 So a controller that served the read and then died unnoticed fails the check.
@@ -104,7 +102,7 @@ In the simulator, the same turns hold up no write of the initiator for a second 
   never stops it did not finish at 16 million states; with one write at any moment it has 4.5 million. It has two paths, so the rule about p's age, which needs three, rests on argument.
 - **Eight rules were taken out of the code, and the tests missed one:** the look at the keys after registering. An earlier look hid it. The test now also holds the node between the two.
 - **`torture` saw a bystander wait 6.4 s, and once 11.6 s.** The stand-in had frozen a write that was past recall for as long as its controller hung, and the drain
-  rightly waited. (The first run's logs were not kept; its seed draws the same fault.) Such a write now goes on. An array that does hold one can still stall its node, unless it is a commit.
+  rightly waited. (The first run's logs were not kept; its seed draws the same fault.) Such a write now goes on. An array that does hold one [still stalls its node](bug-a-hung-controller-held-up-bystanders.md).
 - **Lost registrations take the sentinel too,** after one restart of each controller, and no node could have mounted again. The next to leave now takes its place.
 
 ## A reservation that is cleared or dropped

@@ -90,18 +90,6 @@ impl RemappedDisk {
         Self { disk: self.disk.urgent(), shared: self.shared.clone() }
     }
 
-    /// See [`Disk::leaving_stragglers`]. A spare belongs to whoever has the sector that it stands for.
-    #[must_use]
-    pub fn leaving_stragglers(&self) -> Self {
-        Self { disk: self.disk.leaving_stragglers(), shared: self.shared.clone() }
-    }
-
-    /// See [`Disk::await_stragglers`].
-    pub async fn await_stragglers(&self) -> Result<()> {
-        let _unanswered = self.shared.unanswered.clone();
-        self.disk.await_stragglers().await
-    }
-
     /// Whether the disk owes an answer to a command that went through this or a clone.
     pub fn is_awaited(&self) -> bool {
         Rc::strong_count(&self.shared.unanswered) > 1

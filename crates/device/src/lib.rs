@@ -3,8 +3,7 @@
 //! - A sector is written whole or not at all. Nothing larger is.
 //! - Commands in flight together have no order, and a read that overlaps a write may see any mix.
 //! - Once a command has returned, no copy of it can still land. Dropping its future recalls nothing: then,
-//!   as when its node dies or is paused, it may land until the node has been fenced. The one exception has to be
-//!   [asked for](Device::leaving_stragglers).
+//!   as when its node dies or is paused, it may land until the node has been fenced.
 //! - Readable is not durable. Before acting on what another node wrote, read it, [flush](Device::flush), and
 //!   check that the [session](Device::session) is still the same.
 //! - The disk may stall, restart or fail over. That delays a caller, and never gives it an error.
@@ -77,17 +76,6 @@ pub trait Device: Fencing {
     /// The same disk, for commands that overtake all that wait. Keep them few and small.
     #[must_use]
     fn urgent(&self) -> Disk;
-
-    /// The same disk, for writes to places that no other node writes. If a path is lost with such a write in flight, it
-    /// is sent again at once, and may return while its first attempt can still land: a *straggler*.
-    ///
-    /// That has the same bytes, and so is harmless until the place is changed. Through any clone, a change there waits
-    /// for it. Before the place passes to another node, [await the stragglers](Device::await_stragglers) or be fenced.
-    #[must_use]
-    fn leaving_stragglers(&self) -> Disk;
-
-    /// Returns once no straggler can land.
-    async fn await_stragglers(&self) -> Result<()>;
 
     /// The disk's size.
     fn capacity_bytes(&self) -> u64;

@@ -119,7 +119,6 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
             flush_lacks_room: Default::default(),
         }),
         urgent: false,
-        leaves_stragglers: false,
     }))
 }
 

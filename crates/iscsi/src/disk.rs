@@ -38,7 +38,6 @@ const FLUSH_PAUSE: Duration = Duration::from_millis(50);
 pub(crate) struct Initiator {
     pub shared: Rc<Shared>,
     pub urgent: bool,
-    pub leaves_stragglers: bool,
 }
 
 pub(crate) struct Shared {
@@ -89,14 +88,6 @@ impl Device for Initiator {
 
     fn urgent(&self) -> Disk {
         Rc::new(self.hurried())
-    }
-
-    fn leaving_stragglers(&self) -> Disk {
-        Rc::new(Initiator { leaves_stragglers: true, ..self.clone() })
-    }
-
-    async fn await_stragglers(&self) -> Result<()> {
-        self.shared.session.0.await_stragglers().await
     }
 
     fn session(&self) -> u64 {
@@ -151,7 +142,7 @@ impl Device for Initiator {
             });
             let cdb =
                 Cdb::on_sectors(op::WRITE_16, self.force(), (offset + start as u64) / SECTOR, bytes / SECTOR);
-            self.submit(Request { may_straggle: self.leaves_stragglers, ..Request::writing(cdb, data) })
+            self.submit(Request::writing(cdb, data))
         };
         loop {
             let session = self.session();
@@ -247,7 +238,7 @@ impl Initiator {
 
     /// The same session, for commands that overtake all that wait.
     pub fn hurried(&self) -> Initiator {
-        Initiator { urgent: true, ..self.clone() }
+        Initiator { shared: self.shared.clone(), urgent: true }
     }
 
     /// The bit that makes a write durable, if the disk takes it.

@@ -7,7 +7,6 @@
 //! disk, reservations  the two traits, as SCSI commands
 //! session, alua       which path a command takes, and which answers are final
 //! registrar, keys     which paths may write, and when a write on a lost one can no longer land
-//! stragglers          which writes need not wait for that, and what waits in their place
 //! vetting             whether the volume shows a fence that the disk has forgotten
 //! path, login         logging in, again and again
 //! connection, queue   one TCP stream, and whose turn it is there
@@ -28,7 +27,6 @@ mod reinstate;
 mod reservations;
 mod reset;
 mod session;
-mod stragglers;
 mod url;
 mod vetting;
 pub mod wire;

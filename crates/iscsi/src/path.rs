@@ -7,12 +7,11 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
-use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_device::{PathState, PathStatus};
-use allmend_env::{Instant, now, random, reached, sleep};
+use allmend_env::{Instant, now, random, sleep};
 use tokio::sync::Notify;
 
 use crate::alua::{self, Access};
@@ -74,9 +73,7 @@ pub(crate) enum State {
 pub(crate) struct Doubts {
     /// Their callers are still waiting.
     pub commands: Vec<Command>,
-    /// The sectors of the writes whose callers are not kept waiting (see `stragglers`).
-    pub stragglers: Vec<Range<u64>>,
-    /// When the first of either kind was sent.
+    /// When the first of those was sent.
     pub oldest: Option<Instant>,
     /// When to stop hoping that a new login will end them.
     pub drain_at: Instant,
@@ -199,12 +196,12 @@ impl Path {
         self.access_changed.notify_one();
         session.require_vetting(self);
         self.end_doubts(session);
+        session.update();
     }
 
-    /// Sends again what was in doubt, and sends what waited for it. The caller has proved that none of it can still take effect.
+    /// Sends again what was in doubt. The caller has proved that none of it can still take effect.
     pub fn end_doubts(&self, session: &Session) {
         self.doubts.take().commands.into_iter().rev().for_each(|command| session.reissue(self, command));
-        session.update();
     }
 
     /// Sorts out the commands that were `unanswered`, with the times at which they were sent, oldest first.
@@ -220,11 +217,6 @@ impl Path {
             let effect = command.request.effect();
             if effect.may_be_repeated() || command.only_in_login.is_some() {
                 doubts.registration |= effect == Effect::ChangesReservations;
-                harmless.push(command);
-            } else if command.request.may_straggle {
-                reached("a write was sent again ahead of its drain");
-                doubts.oldest.get_or_insert(sent);
-                doubts.stragglers.push(command.request.sectors());
                 harmless.push(command);
             } else {
                 doubts.oldest.get_or_insert(sent);

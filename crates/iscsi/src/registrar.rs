@@ -159,7 +159,7 @@ impl Registrar {
         let is_leaving = self.is(&Standing::Leaving);
         let must_go = |path: &Path| {
             let doubts = path.doubts.borrow();
-            let is_wanted_gone = doubts.oldest.is_some() || (is_leaving && path.may_be_registered());
+            let is_wanted_gone = !doubts.commands.is_empty() || (is_leaving && path.may_be_registered());
             let is_out = !path.is_up() || path.access.get() == Access::Unavailable;
             is_wanted_gone && is_out && doubts.drain_at <= now()
         };

@@ -2,7 +2,7 @@
 //!
 //! A command that changes anything is sent again only after its last attempt has been answered, or has been
 //! ended by a new login on the same path or by a drain from another (see `registrar`). So once a caller has
-//! its answer, no copy of the command is left anywhere, unless it has allowed that (see `stragglers`).
+//! its answer, no copy of the command is left anywhere.
 //!
 //! Commands go only to the *carriers*: the paths that are logged in, admitted, vetted, and best by ALUA. While
 //! there is none, they wait here for as long as it takes.
@@ -48,7 +48,7 @@ pub(crate) struct Session {
     pub paths: RefCell<Vec<Rc<Path>>>,
     /// In the order of their portal groups, and so in the same order on every node.
     carriers: RefCell<Vec<Rc<Path>>>,
-    /// The commands that wait for a carrier, or for a straggler.
+    /// The commands that wait for a carrier.
     parked: RefCell<VecDeque<Command>>,
     /// Counts the ordinary commands, so that equally loaded carriers take turns.
     turn: Cell<usize>,
@@ -141,9 +141,7 @@ impl Session {
             return command.finish(Err(error));
         }
         let carriers = self.carriers.borrow();
-        let path = if self.would_meet_straggler(&command) {
-            None
-        } else if command.lane == Lane::Urgent || carriers.len() < 2 {
+        let path = if command.lane == Lane::Urgent || carriers.len() < 2 {
             carriers.first()
         } else {
             self.turn.update(|turn| (turn + 1) % carriers.len());

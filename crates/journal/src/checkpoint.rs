@@ -88,8 +88,6 @@ impl Shared {
         // Once this node has left, others may reuse whatever it has freed.
         self.until(&self.went_home, |state| !state.dirty.is_writing_forgotten(state.last_lsn)).await?;
         self.until(&self.made_room, |state| !state.reserve.is_tending).await?;
-        // The ring passes to the slot's next node, whose commits an old one must not overwrite.
-        self.ring.disk.await_stragglers().await?;
         self.ring.write_head(Head { stamp: self.stamp, tail: None }).await?;
         self.state.borrow_mut().phase = Phase::Closed;
         self.move_tail(tail, lsn);

@@ -170,11 +170,8 @@ impl Ring {
         position - (offset % BLOCK_BYTES as u64).min(offset - self.area.start)
     }
 
-    /// Writes a commit. All later ones wait for it, so it does not wait for an attempt that a lost path may still hold.
-    /// Nobody else writes the ring until this journal has been closed, or its node fenced.
     pub async fn write(&self, position: u64, mut data: Bytes) -> Result<()> {
-        let disk = self.disk.leaving_stragglers();
-        let disk = if data.len() <= URGENT_BYTES_MAX { disk.urgent() } else { disk };
+        let disk = if data.len() <= URGENT_BYTES_MAX { &self.disk.urgent() } else { &self.disk };
         let wrapped = data.split_off(self.before_wrap(position, data.len()));
         let first = disk.write(self.offset(position), data);
         if wrapped.is_empty() {

@@ -9,7 +9,6 @@ mod forgery;
 mod formatting;
 mod full_volume;
 mod growth;
-mod held_commits;
 mod hindsight;
 mod ledger;
 mod losses;

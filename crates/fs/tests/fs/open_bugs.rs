@@ -5,9 +5,8 @@ use std::time::Duration;
 use allmend_disk::ControllerState::{Hung, NonOptimized, Optimized};
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::{known_bug, sim, sleep, timeout};
-use allmend_fs::WriteAt;
+use allmend_fs::{Plan, WriteAt, read_superblock};
 
-use crate::held_commits::{PLAN, hold_a_commit};
 use crate::punching::with_a_hole_that_cannot_be_finished;
 use crate::rig::*;
 
@@ -39,16 +38,26 @@ fn a_node_whose_clock_stood_still_in_a_pause_gives_no_stale_answer() {
 }
 
 #[test]
-fn a_node_goes_on_while_a_hung_controller_holds_one_of_its_commits() {
-    known_bug("bug-a-hung-controller-held-up-bystanders", "the caller waited", || {
-        on_array(2, 1, PLAN, 256 * MIB, async |rig| {
-            let (node, _other) = (rig.mount().await, rig.mount().await);
-            let _saved = hold_a_commit(rig, &node).await;
-            sleep(Duration::from_secs(5)).await;
-            let save = node.run(async |fs| put(fs, fs.root(), "later", b"").await.unwrap());
-            let has_waited = timeout(Duration::from_secs(10), save).await.is_err();
+fn a_commit_that_a_hung_controller_holds_keeps_nobody_from_other_files() {
+    known_bug("bug-a-hung-controller-held-up-bystanders", "the bystander waited", || {
+        let plan = Plan { slots: Some(4), journal_bytes: Some(4 * MIB) };
+        on_array(2, 1, plan, 256 * MIB, async |rig| {
+            let (writer, bystander) = (rig.mount().await, rig.mount().await);
+            let other = writer.run(async |fs| put(fs, fs.root(), "other", b"").await.unwrap()).await;
+            let superblock = read_superblock(&connect(&rig.disk).await).await.unwrap();
+            let ring = superblock.journal_area(writer.fs().cluster().me().slot);
+            let slow = SlowRange { offset: ring.start, bytes: ring.end - ring.start, delay_ms: 200 };
+            let holding = Faults { unabortable_writes: true, hangs_hold_writes: true, ..Faults::default() };
+            rig.disk.set_faults(Faults { slow_ranges: vec![slow], ..holding.clone() });
+            let saved = writer.run(async |fs| put(fs, fs.root(), "frame", b"").await.unwrap());
+            sleep(Duration::from_millis(100)).await;
+            rig.disk.set_controller(0, Hung);
+            rig.disk.set_faults(holding);
+            let look = bystander.run(async move |fs| fs.getattr(other).await.unwrap());
+            let has_waited = timeout(Duration::from_secs(10), look).await.is_err();
             rig.disk.set_controller(0, Optimized);
-            assert!(!has_waited, "the caller waited");
+            saved.await;
+            assert!(!has_waited, "the bystander waited");
         });
     });
 }
@@ -56,7 +65,8 @@ fn a_node_goes_on_while_a_hung_controller_holds_one_of_its_commits() {
 #[test]
 fn a_checkpoints_write_that_a_hung_controller_holds_keeps_nobody_from_other_files() {
     known_bug("bug-a-hung-controller-held-up-bystanders", "the bystander waited", || {
-        on_array(2, 1, PLAN, 256 * MIB, async |rig| {
+        let plan = Plan { slots: Some(4), journal_bytes: Some(4 * MIB) };
+        on_array(2, 1, plan, 256 * MIB, async |rig| {
             let (writer, bystander) = (rig.mount().await, rig.mount().await);
             rig.disk.set_controller(1, NonOptimized);
             sleep(Duration::from_secs(2)).await;

@@ -3,7 +3,6 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_disk::ControllerState::{Hung, Optimized};
 use allmend_disk::{BadRange, Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Sim};
 use allmend_env::{sleep, spawn, timeout};
@@ -426,62 +425,5 @@ fn an_image_does_not_go_home_while_its_commit_is_in_flight() {
         scribble(&mut block, 100);
         assert!(timeout(10 * SECOND, case.commit(&block)).await.is_err());
         assert_ne!(case.rig.read_home(&case.disk, block.addr()).await, Ok(block));
-    });
-}
-
-/// The first commit is durable by the second controller. The first has hung, and holds it beyond recall.
-fn with_a_held_commit(test: impl AsyncFnOnce(Case)) {
-    Sim::new(1).block_on(async {
-        let rig = Rig::on_array(2).await;
-        let disk = rig.connect(key_of(ME)).await;
-        let journal = rig.open(&disk, ME, Config::default()).await;
-        let case = Case { rig, disk, journal };
-        let slow =
-            SlowRange { offset: case.rig.superblock.journal_area(ME.slot).start, bytes: 1, delay_ms: 900 };
-        let holding = Faults { unabortable_writes: true, hangs_hold_writes: true, ..Faults::default() };
-        case.rig.target.set_faults(Faults { slow_ranges: vec![slow], ..holding.clone() });
-        let hang = async {
-            sleep(SECOND / 10).await;
-            case.rig.target.set_controller(0, Hung);
-            case.rig.target.set_faults(holding);
-        };
-        let block = case.block(0);
-        timeout(2 * SECOND, futures::future::join(case.commit(&block), hang)).await.expect("it has waited");
-        test(case).await;
-    });
-}
-
-#[test]
-fn the_ring_does_not_come_round_to_a_commit_that_a_hung_controller_holds() {
-    with_a_held_commit(async |case| {
-        let (capacity, mut block) = (case.journal.stats().capacity_bytes, case.block(1));
-        let committed = || case.journal.stats().committed_bytes;
-        let lap = async {
-            while committed() <= capacity {
-                scribble(&mut block, 4000);
-                case.commit(&block).await;
-            }
-        };
-        let come_round = async {
-            sleep(20 * SECOND).await;
-            assert!((capacity - 8192..=capacity).contains(&committed()), "{} of {capacity}", committed());
-            case.rig.target.set_controller(0, Optimized);
-        };
-        futures::future::join(lap, come_round).await;
-        sleep(SECOND).await;
-        case.fence_and_replay().await.unwrap();
-        case.rig.check_home(&case.rig.disk, &block).await;
-    });
-}
-
-#[test]
-fn a_journal_is_not_closed_while_a_hung_controller_holds_one_of_its_commits() {
-    with_a_held_commit(async |case| {
-        assert!(
-            timeout(20 * SECOND, case.journal.close()).await.is_err(),
-            "the ring is free for another node"
-        );
-        case.rig.target.set_controller(0, Optimized);
-        case.journal.close().await.unwrap();
     });
 }

@@ -53,12 +53,7 @@ pub struct Rig {
 
 impl Rig {
     pub async fn new() -> Self {
-        Self::on_array(1).await
-    }
-
-    pub async fn on_array(controllers: u16) -> Self {
-        let target =
-            SimDisk::with_controllers(Host::new("disk", [10, 0, 1, 1].into()), DISK_BYTES, controllers);
+        let target = SimDisk::start(Host::new("disk", [10, 0, 1, 1].into()), DISK_BYTES);
         sleep(Duration::from_millis(1)).await;
         let plan = Plan { slots: Some(3), journal_bytes: Some(4 << 20) };
         let superblock = Superblock::plan(DISK_BYTES, plan, random).unwrap();
