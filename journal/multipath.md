@@ -26,7 +26,7 @@ appear for a few round trips: the *candidate* key C, and a *draining* key D(p) f
 
 1. Register C.
 2. READ KEYS. If neither K nor a draining key is listed, the node has been fenced: give up C, and never write again. The first path of a mount skips this.
-3. Change C to K. Only now does the path carry writes.
+3. Change C to K. Only now does the path carry writes. But if another path may have writes outstanding, and step 2 showed no K or showed a draining key, change C to D(p) instead, and drain.
 
 So K and D are only ever reached by a conditional change from a registration that stood beside an older K or D. **Once a snapshot shows no key of
 the family, no path of that mount writes again.** The proof needs no second live path: a dead controller's registration vouches as well as any.
@@ -44,6 +44,8 @@ Step 2 is a proof if each preemption was answered GOOD at its first attempt, no 
 oldest write in doubt was sent. Otherwise a fencer may have taken the old path's registration first, and be waiting for the same write.
 With only one other path none of that matters: any GOOD has taken that path's registration, and [is a proof by itself](bug-one-reset-led-to-a-storm-of-them.md).
 If the reset is refused, a key that was gone already is forgiven too, provided that the node's slot then shows no fencer's note.
+
+After step 2 no fencer's preemption would wait for the write. So **K must not come back until the write has ended,** [not even on a new path, or for a node that knows itself fenced](bug-a-fence-missed-a-write-that-its-victim-was-draining.md).
 
 **COMPARE AND WRITE** is a write like any other. After a second attempt a miscompare may be its own first one, so it is flushed and read again, as before.
 **Read, flush, act:** a flush goes to every path that carries data, and the session number rises whenever that set changes or one of them reconnects.

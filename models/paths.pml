@@ -6,12 +6,12 @@
  * on them, a write or a change of key, takes effect at any later time unless something ends it. Two fencers set
  * out to fence the node, which never stops trying to get its paths back. Any of the three may stop for good at
  * any step: that needs no code, since only safety is checked. A write that the disk has accepted cannot be
- * aborted, so a preemption removes the key at once and then waits.
+ * aborted, so a preemption removes the key at once and then waits. Its sender may lose the connection meanwhile.
  *
  * With -DSLOT the node has a slot, and the array may lose a registration that has no command in flight. A path that
  * finds no older registration may then still take the key, if the control sector has no fencer's note. And a path that
  * has been registered is vetted: it carries and drains nothing until it has found no note there. A drain that finds
- * the key gone needs no reset if there is no note either.
+ * the key gone needs no reset if there is no note either. A node that finds a note gives up its writes in doubt.
  *
  * No write may land after the fence has been recorded, nor after the node has taken it to be over.
  *
@@ -26,6 +26,8 @@
  *   -DNO_EARLY_NOTE     a fencer leaves its note only after it has preempted
  *   -DNO_VETTING        a path carries writes as soon as it has the key
  *   -DNO_LOOK_FOR_NOTE  a drain takes any missing key for one that the array has lost
+ *   -DNO_KEEPING_MARK   a candidate takes the node's key beside a write whose path has lost it
+ *   -DNO_STOP_AT_NOTE   a drain whose writes have been given up goes back to the node's key
  */
 
 #define PATHS  2
@@ -145,15 +147,22 @@ inline admit() {
 #define IS_PROOF_BY_ITSELF good
 #endif
 
+#ifdef NO_KEEPING_MARK
+#define MAY_HIDE_A_WRITE false
+#else
+#define MAY_HIDE_A_WRITE (has_written[OTHER] && key[OTHER] != KEY)
+#endif
+
 #define NEEDS_ADMISSION(p) (is_up[p] && !is_fenced && !is_admitted[p] && !is_draining[p])
-#define MAY_DRAIN(p)       (is_up[p] && !is_fenced && (is_draining[p] || is_admitted[p] && !is_unvetted[p] && !is_up[1 - p]))
+#define MAY_DRAIN(p)       (is_up[p] && !is_fenced && !is_unvetted[p] && (is_draining[p] || is_admitted[p] && !is_up[1 - p]))
 
 active proctype registrar() provided (!IS_OVER) {
     byte p, took, victim;
-    bool good, is_proved, was_gone;
+    bool good, is_proved, was_gone, must_drain;
     atomic { key[0] = KEY; is_admitted[0] = true; has_joined = true };
 next:
-    atomic { took = 0; victim = 0; good = false; is_proved = false; was_gone = false; p = 0; chosen = PATHS; is_cut = false };
+    atomic { took = 0; victim = 0; good = false; is_proved = false; was_gone = false; must_drain = false;
+             p = 0; chosen = PATHS; is_cut = false };
     if
     :: atomic { if :: NEEDS_ADMISSION(0) -> p = 0 :: NEEDS_ADMISSION(1) -> p = 1 fi; chosen = p };
         if
@@ -166,14 +175,19 @@ next:
             atomic { is_fenced = !VOUCHES(OTHER); admit() }
 #else
             change_key(ANY, CANDIDATE);
+            atomic {
+                must_drain = MAY_HIDE_A_WRITE;
 #ifndef NO_PROOF
-            atomic { if :: !VOUCHES(OTHER) && MAY_BE_FENCED -> is_fenced = true; goto next :: else fi };
+                if :: !VOUCHES(OTHER) && MAY_BE_FENCED -> is_fenced = true; goto next :: else fi
 #endif
+            };
 #if defined(SLOT) && !defined(NO_VETTING)
             is_unvetted[p] = true;
 #endif
-            change_key(CANDIDATE, KEY);
-            atomic { admit() }
+            if
+            :: must_drain -> change_key(CANDIDATE, DRAINING(p)); is_draining[p] = !is_cut
+            :: else -> change_key(CANDIDATE, KEY); atomic { admit() }
+            fi
 #endif
         fi
     :: atomic { if :: MAY_DRAIN(0) -> p = 0 :: MAY_DRAIN(1) -> p = 1 fi; chosen = p };
@@ -191,10 +205,22 @@ next:
             atomic { if :: IS_PROOF_BY_ITSELF && !is_up[OTHER] -> pass_over(OTHER) :: else fi;
                      is_proved = is_proved && victim < DRAINING(0); was_gone = was_gone || !good;
                      good = false; victim = key[OTHER] }
+        :: atomic { victim != NONE && !is_cut && key[p] == DRAINING(p) ->
+                    key[OTHER] = (key[OTHER] == victim -> NONE : key[OTHER]); lose(p); goto next }
         :: victim == NONE -> break
         od;
 #ifndef NO_LOOK_FOR_NOTE
         atomic { is_proved = is_proved && !(was_gone && MAY_BE_FENCED); was_gone = false };
+#endif
+#ifdef SLOT
+        if
+#ifdef NO_STOP_AT_NOTE
+        :: atomic { MAY_BE_FENCED -> is_fenced = true }; change_key(DRAINING(p), KEY); goto next
+#else
+        :: atomic { MAY_BE_FENCED -> is_fenced = true; goto next }
+#endif
+        :: true
+        fi;
 #endif
         if :: !is_proved -> reset_unit() :: else fi;
         atomic { if :: !is_up[OTHER] -> pass_over(OTHER); key_in_doubt[OTHER] = false :: else fi };

@@ -38,6 +38,13 @@ pub(crate) fn vouch_for(keys: &[u64], key: u64) -> bool {
     keys.iter().any(|&listed| family(listed) == key && listed != candidate(key))
 }
 
+/// Whether a list of `keys` shows `key` itself, and no draining variant of it. A drain begins by preempting `key`, so
+/// none has then taken a registration and left its writes behind.
+pub(crate) fn are_at_rest(keys: &[u64], key: u64) -> bool {
+    let is_draining = |listed: u64| family(listed) == key && listed != key && listed != candidate(key);
+    keys.contains(&key) && !keys.iter().copied().any(is_draining)
+}
+
 /// Whether the answers to an eviction prove that the commands of the paths that had those keys have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Proof {

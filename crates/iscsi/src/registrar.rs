@@ -8,6 +8,10 @@
 //!
 //! A write that was in flight on a lost path may land at any time. To *drain* it, the node fences its own
 //! other paths from one that works. `journal/multipath.md` has the argument, and `models/paths.pml` checks it.
+//!
+//! A drain takes a path's registration at once, and then waits for its writes. No fencer's preemption would wait for
+//! those, and a fencer trusts that if it finds the plain key. So **no path takes the plain key while a write may be
+//! outstanding on a path without a registration.** The fencer finds a draining key or none, and resets the unit.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -97,6 +101,10 @@ impl Path {
         !matches!(self.registration.get(), Registration::Absent | Registration::Rejected { .. })
     }
 
+    fn may_have_writes(&self) -> bool {
+        self.doubts.borrow().oldest.is_some() || (self.has_written.get() && self.state.get() != State::Down)
+    }
+
     /// Whether the registrar has anything left to do before the path can carry commands.
     pub fn awaits_admission(&self) -> bool {
         let is_waiting = match self.registration.get() {
@@ -153,20 +161,23 @@ impl Registrar {
         let first = self.setbacks % paths.len();
         paths.rotate_left(first);
         let find = |fits: &dyn Fn(&Path) -> bool| paths.iter().find(|path| fits(path)).cloned();
-        if let Some(path) = find(&|path| path.is_up() && path.is_draining()) {
+        // A path that came after a fence had begun could take a key, and its held writes, from under the fencer.
+        let may_preempt = |path: &Path| path.is_up() && self.session.is_vetted(path);
+        if let Some(path) = find(&|path| path.is_draining() && may_preempt(path)) {
             return Some(Step::Drain(path));
         }
         let is_leaving = self.is(&Standing::Leaving);
         let must_go = |path: &Path| {
             let doubts = path.doubts.borrow();
             let is_wanted_gone = !doubts.commands.is_empty() || (is_leaving && path.may_be_registered());
-            let is_out = !path.is_up() || path.access.get() == Access::Unavailable;
+            // In standby a path cannot be vetted, and so cannot go on with its drain.
+            let is_stuck = path.is_draining() && !path.access.get().is_active();
+            let is_out = !path.is_up() || path.access.get() == Access::Unavailable || is_stuck;
             is_wanted_gone && is_out && doubts.drain_at <= now()
         };
         let is_working =
             |path: &Path| path.is_up() && path.is_admitted() && path.access.get() != Access::Unavailable;
-        // A path that came after a fence had begun could take a key, and its held writes, from under the fencer.
-        let drainer = find(&|path| is_working(path) && self.session.is_vetted(path));
+        let drainer = find(&|path| is_working(path) && may_preempt(path));
         if let Some(path) = drainer.filter(|_| find(&must_go).is_some()) {
             return Some(Step::Drain(path));
         }
@@ -247,6 +258,7 @@ impl Registrar {
     }
 
     /// Registers `path` as a candidate, proves that the node has not been fenced, and gives it the node's key.
+    /// If that could hide a write from a fencer, it gets its draining key instead.
     async fn register(&self, path: &Path) -> Result<()> {
         let (key, candidate, login) = (self.key, keys::candidate(self.key), path.logins.get());
         let (is_first, is_short) = (self.is(&Standing::Founding), self.is_short_of_a_path());
@@ -259,7 +271,8 @@ impl Registrar {
         }
         path.registration.set(Registration::Unknown);
         failpoint("iscsi.admit.after_register").await;
-        if !is_first && !keys::vouch_for(&self.read_keys(path).await?, key) {
+        let listed = if is_first { vec![key] } else { self.read_keys(path).await? };
+        if !keys::vouch_for(&listed, key) {
             // A fence that begins after this reading finds the candidate, and removes it.
             if !(is_short && self.session.is_unfenced(path).await?) {
                 reached("a candidate found that its node had been fenced");
@@ -273,7 +286,13 @@ impl Registrar {
             );
         }
         failpoint("iscsi.admit.after_proof").await;
-        if !path.is_in_login(login) || !self.change_key(path, candidate, key).await? {
+        let must_drain = !keys::are_at_rest(&listed, key)
+            && self.session.paths.borrow().iter().any(|other| other.may_have_writes());
+        let new_key = if must_drain { keys::draining(key, path.number) } else { key };
+        if self.session.has_given_up()
+            || !path.is_in_login(login)
+            || !self.change_key(path, candidate, new_key).await?
+        {
             return Err(Error::Fenced);
         }
         if is_first {
@@ -281,7 +300,9 @@ impl Registrar {
         }
         // What vouched for it may be a key that the array has brought back, or one that a fencer has taken since.
         self.session.require_vetting(path);
-        note_as_of(path, login, Registration::Admitted { since: now() });
+        let registration =
+            if must_drain { Registration::Draining } else { Registration::Admitted { since: now() } };
+        note_as_of(path, login, registration);
         Ok(())
     }
 
@@ -335,6 +356,9 @@ impl Registrar {
         let proof = evicted.inspect_err(|_| path.question_registration(false))?;
         let proof = if are_covered { proof } else { Proof::None };
         failpoint("iscsi.drain.after_preempt").await;
+        if session.has_given_up() {
+            return Err(Error::Fenced);
+        }
         if proof != Proof::Whole && others().any(|other| other.doubts.borrow().oldest.is_some()) {
             reached("a drain needed a reset");
             // A fencer leaves its note before it takes a key. With no note, it was the array that lost the

@@ -124,6 +124,11 @@ impl Session {
         self.carriers.borrow().iter().any(|carrier| Rc::ptr_eq(carrier, path))
     }
 
+    /// Whether it will never write again. It then forgets its doubts, though those writes may still land.
+    pub fn has_given_up(&self) -> bool {
+        self.closed.get() || self.fence.get() == Fence::Lost || *self.standing.borrow() == Standing::Fenced
+    }
+
     /// Why the command must not be sent at all, if it must not.
     fn refusal(&self, command: &Command) -> Option<Error> {
         if self.closed.get() {
@@ -199,7 +204,7 @@ impl Session {
             self.epoch.update(|epoch| epoch + 1);
             waiting.extend(path.queue.borrow_mut().take_if(|command| command.only_in_login.is_none()));
         }
-        if is_over || *self.standing.borrow() == Standing::Fenced {
+        if self.has_given_up() {
             for path in &paths {
                 waiting.extend(path.queue.borrow_mut().take_if(|command| self.refusal(command).is_some()));
                 waiting.extend(path.doubts.take().commands);

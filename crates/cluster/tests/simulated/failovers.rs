@@ -1,7 +1,7 @@
 //! An array with two controllers. A failover costs time, and no write lands after its node's replay.
 
-use allmend_cluster::Error;
-use allmend_disk::ControllerState::{Dead, Hung, Optimized, Standby, Transitioning};
+use allmend_cluster::{Error, fence_by_order};
+use allmend_disk::ControllerState::{Dead, Hung, NonOptimized, Optimized, Standby, Transitioning};
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{random, sleep};
@@ -434,6 +434,72 @@ fn but_not_if_it_has_been_fenced_as_well() {
         let journal = farm.disk.peek(farm.superblock.journal_area(victim.me().slot).start, SECTOR_BYTES);
         assert!(journal == [0; SECTOR_BYTES], "a write has landed after the replay");
         assert_eq!(farm.members(), [1, 2, 3]);
+    });
+}
+
+/// The first controller dies with a write of node 0, which it holds for 20 s. The node's drain takes that path's
+/// registration, so that no fencer's preemption will wait for the write.
+async fn begin_a_long_drain(controllers: u16) -> (std::rc::Rc<Farm>, NodeId) {
+    let farm = Farm::format_array(8, controllers).await;
+    (1..controllers.into()).for_each(|controller| farm.disk.set_controller(controller, NonOptimized));
+    farm.mount_all([0]).await;
+    let victim = farm.node(0).me();
+    let key = farm.control(victim.slot).tenant.unwrap().key.0;
+    hold_journal_write(&farm, victim, 20_000).await;
+    farm.disk.set_controller(0, Dead);
+    let is_registered = || farm.disk.report().initiators.iter().any(|it| it.key == key && it.registered);
+    until("its plain key is gone", || !is_registered()).await;
+    (farm, victim)
+}
+
+/// Has an administrator fence node 0 from machine 1, and checks that its journal does not change afterwards.
+fn fence_for_good(farm: &std::rc::Rc<Farm>, victim: NodeId) -> allmend_env::Task<()> {
+    let farm = farm.clone();
+    farm.host(1).spawn(async move {
+        fence_by_order(&farm.connect().await, &farm.superblock, "n0").await.unwrap();
+        let journal = || farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
+        let fenced = journal();
+        sleep(ms(20_000)).await;
+        assert!(journal() == fenced, "a write has landed after the fence");
+    })
+}
+
+#[test]
+fn a_fence_waits_for_a_write_that_its_victim_was_draining_when_the_array_lost_the_draining_key() {
+    for controllers in [2, 3] {
+        simulate(24, async || {
+            let (farm, victim) = begin_a_long_drain(controllers).await;
+            farm.disk.set_faults(Faults { latency_us: 5000, ..farm.disk.faults() });
+            let admitted = trap("iscsi.admit.after_proof", Fault::Delay(ms(0)));
+            for controller in 1..controllers.into() {
+                farm.disk.set_controller(controller, Dead);
+                farm.disk.lose_registrations(controller);
+                farm.disk.set_controller(controller, Optimized);
+            }
+            until("it has registered again", || admitted.get().is_some()).await;
+            sleep(ms(random() % 30)).await;
+            farm.host(0).kill();
+            fence_for_good(&farm, victim).await;
+        });
+    }
+}
+
+/// The victim logs in again, and sees the fencer's note before the fencer has sent its preemption.
+#[test]
+fn so_it_does_if_the_victim_gives_up_that_write_because_it_is_being_fenced() {
+    simulate(24, async || {
+        let (farm, victim) = begin_a_long_drain(2).await;
+        farm.disk.set_faults(Faults { latency_us: 5000, jitter_us: 5000, ..farm.disk.faults() });
+        let fence = fence_for_good(&farm, victim);
+        until("the fence has begun", || farm.control(victim.slot).tenant.unwrap().fencers != Fencers::None)
+            .await;
+        farm.host(1).pause();
+        sleep(ms(20)).await;
+        farm.disk.set_controller(1, Dead);
+        farm.disk.set_controller(1, Optimized);
+        sleep(ms(500)).await;
+        farm.host(1).resume();
+        fence.await;
     });
 }
 
