@@ -149,6 +149,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A directory that was entered during its move kept its old place for good](bug-a-directory-entered-during-its-move-kept-its-old-place.md)
 - [The rename of a directory waited for nodes that had never touched it](bug-a-directory-rename-waits-for-every-node.md)
 - [A directory was found under its old name after the rename had returned](bug-a-directory-was-found-under-its-old-name.md)
+- [A node that waited for a held write of its own recovered nobody](bug-a-draining-guardian-recovered-nobody.md)
 - [A fence missed a write that its victim was draining](bug-a-fence-missed-a-write-that-its-victim-was-draining.md)
 - [A fenced node's counters showed under its fencer's address](bug-a-fenced-nodes-counters-moved-to-its-fencer.md)
 - [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)

@@ -636,3 +636,26 @@ fn writes_that_a_hung_controller_holds_delay_only_their_own_callers() {
         assert!(waits.iter().all(|wait| *wait < ms(2000)), "writes elsewhere took {waits:?}");
     });
 }
+
+#[test]
+fn a_draining_path_carries_preemptions_and_goes_on_after_one_that_finds_no_key() {
+    simulate(8, async || {
+        let held = Faults { unabortable_writes: true, late_writes_ms: 1, ..Faults::default() };
+        let slow_ranges = vec![SlowRange { offset: 0, bytes: 512, delay_ms: 20_000 }];
+        let array = new_array(2, Faults { slow_ranges, ..held });
+        let (fencer, victim) = (registered(&array, FENCER).await, registered(&array, WRITER).await);
+        let urgent = fencer.urgent();
+        let in_doubt = spawn(async move { urgent.write(0, filled(1, 512)).await });
+        sleep(ms(100)).await;
+        array.set_controller(0, Dead);
+        until("it is draining", || array.counters().preempted > 0).await;
+        let fence = async {
+            assert_eq!(fencer.preempt_and_abort(WRITER).await, Ok(Preempt::Done));
+            assert_eq!(victim.write(4096, filled(2, 512)).await, Err(Error::Fenced));
+            assert_eq!(fencer.preempt_and_abort(WRITER).await, Ok(Preempt::Conflict));
+            fencer.write(4096, filled(1, 512)).await.unwrap();
+        };
+        allmend_env::timeout(ms(2000), fence).await.expect("it has waited for the drain");
+        in_doubt.await.unwrap();
+    });
+}

@@ -91,6 +91,14 @@ pub(crate) fn is_preemption(request: &Request) -> bool {
     request.cdb.is_some_and(|cdb| (cdb.op(), cdb.action()) == preemption)
 }
 
+/// Makes a change of reservations name the key that its path has: the plain one, or that of a `draining_path`.
+pub(crate) fn name_sender(request: &mut Request, draining_path: Option<u8>) {
+    let mut parameters = request.data_out.to_vec();
+    let key = family(number(&parameters, 0, 8));
+    put_number(&mut parameters, 0, 8, draining_path.map_or(key, |path_number| draining(key, path_number)));
+    request.data_out = parameters.into();
+}
+
 /// Changes the path's key, if it is `old`. To change it to zero is to unregister.
 pub(crate) fn change_key(old: u64, new: u64) -> Request {
     reserve_out(action::REGISTER, old, new)

@@ -22,7 +22,7 @@ use crate::queue::{Command, Effect, Lane, Reply, Request};
 use crate::registrar::Standing;
 use crate::reset::Resets;
 use crate::wire::scsi::{Sense, sense_key, status};
-use crate::{Error, Stats};
+use crate::{Error, Stats, keys};
 
 const BUSY_PAUSE: Duration = Duration::from_millis(5);
 const NOT_READY_PAUSE: Duration = Duration::from_millis(100);
@@ -141,7 +141,7 @@ impl Session {
 
     /// Urgent commands all take the first carrier. So the heartbeats of a farm stop and resume together, and
     /// no node takes a controller's trouble for another node's death. The rest take the least loaded.
-    fn route(&self, command: Command, queueing: Queueing) {
+    fn route(&self, mut command: Command, queueing: Queueing) {
         if let Some(error) = self.refusal(&command) {
             return command.finish(Err(error));
         }
@@ -153,9 +153,10 @@ impl Session {
             let in_turn = carriers.iter().cycle().skip(self.turn.get()).take(carriers.len());
             in_turn.min_by_key(|path| path.queue.borrow().load_bytes())
         };
-        // These commands name the node's key, which a draining path does not have.
-        let names_key = command.request.effect() == Effect::ChangesReservations;
-        match (path.filter(|path| !(names_key && path.is_draining())), queueing) {
+        if let Some(path) = path.filter(|_| command.request.effect() == Effect::ChangesReservations) {
+            keys::name_sender(&mut command.request, path.is_draining().then_some(path.number));
+        }
+        match (path, queueing) {
             (Some(path), _) => path.push(command, queueing),
             (None, Queueing::Last) => self.parked.borrow_mut().push_back(command),
             (None, Queueing::First) => self.parked.borrow_mut().push_front(command),
@@ -297,6 +298,8 @@ impl Session {
             || !effect.needs_registration()
             || !self.standing.borrow().needs_admission()
             || !self.has_several_paths()
+            // Most likely its victim's key is gone. The registrar could not look before the drain has ended.
+            || (effect == Effect::ChangesReservations && path.is_draining())
         {
             return command.finish(Err(Error::Fenced));
         }

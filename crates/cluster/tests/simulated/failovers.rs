@@ -504,6 +504,21 @@ fn so_it_does_if_the_victim_gives_up_that_write_because_it_is_being_fenced() {
 }
 
 #[test]
+fn a_node_that_waits_for_a_held_write_of_its_own_recovers_another_meanwhile() {
+    simulate(8, async || {
+        let (farm, _) = begin_a_long_drain(pick(&[2, 3])).await;
+        farm.mount_all([1]).await;
+        let dead = farm.node(1).me();
+        farm.host(1).kill();
+        let took = until("it is gone", || farm.all_see(dead, None)).await;
+        assert!(took < ms(5000), "it took {took:?}");
+        sleep(ms(20_000)).await;
+        farm.check_nothing_leaks().await;
+        assert_eq!(farm.members(), [0]);
+    });
+}
+
+#[test]
 fn a_farm_that_dies_with_a_full_table_of_registrations_can_mount_again() {
     simulate(64, async || {
         let controllers = pick(&[1, 2]);
