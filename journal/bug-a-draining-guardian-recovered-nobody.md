@@ -18,6 +18,8 @@ A preemption that finds no key is answered with a conflict, upon which a path us
 
 A fence that needs a reset still waits for the held write, as a reset waits for every write. So does any fence on an array that takes one change of reservations at a time.
 
+If the node's own heartbeat was in flight on the lost path, it [stops beating](bug-a-hung-controller-held-up-bystanders.md#cause), and begins no fence until the array lets go. Seed 335 of the first test below shows that, alone among 400.
+
 ## Test
 
 `cluster/tests/simulated/failovers.rs`: `a_node_that_waits_for_a_held_write_of_its_own_recovers_another_meanwhile`. `disk/tests/failover.rs`: `a_draining_path_carries_preemptions_and_goes_on_after_one_that_finds_no_key`.
