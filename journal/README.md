@@ -90,6 +90,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 ### Open
 
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
+- [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bug-a-rename-between-two-links-can-be-refused.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
@@ -106,7 +107,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`chown(-1, -1)` left a program's set-ID bits](bug-a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping was lost](bug-a-copy-into-a-mapping-was-lost.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
-- [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
 - [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bug-a-lock-outlived-a-close-during-its-wait.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
@@ -158,6 +158,8 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [The rename of a directory waited for nodes that had never touched it](bug-a-directory-rename-waits-for-every-node.md)
 - [A directory was found under its old name after the rename had returned](bug-a-directory-was-found-under-its-old-name.md)
 - [A disk that was put back to a snapshot under a live node was destroyed](bug-a-disk-was-put-back-under-a-live-node.md)
+- [A node that waited for a held write of its own recovered nobody](bug-a-draining-guardian-recovered-nobody.md)
+- [A fence missed a write that its victim was draining](bug-a-fence-missed-a-write-that-its-victim-was-draining.md)
 - [A fenced node's counters showed under its fencer's address](bug-a-fenced-nodes-counters-moved-to-its-fencer.md)
 - [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
 - [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)

@@ -38,6 +38,13 @@ pub(crate) fn vouch_for(keys: &[u64], key: u64) -> bool {
     keys.iter().any(|&listed| family(listed) == key && listed != candidate(key))
 }
 
+/// Whether a list of `keys` shows `key` itself, and no draining variant of it. A drain begins by preempting `key`, so
+/// none has then taken a registration and left its writes behind.
+pub(crate) fn are_at_rest(keys: &[u64], key: u64) -> bool {
+    let is_draining = |listed: u64| family(listed) == key && listed != key && listed != candidate(key);
+    keys.contains(&key) && !keys.iter().copied().any(is_draining)
+}
+
 /// Whether the answers to an eviction prove that the commands of the paths that had those keys have ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Proof {
@@ -82,6 +89,14 @@ pub(crate) async fn evict(send: impl AsyncFn(Request) -> Reply, own_key: u64, vi
 pub(crate) fn is_preemption(request: &Request) -> bool {
     let preemption = (op::PERSISTENT_RESERVE_OUT, action::PREEMPT_AND_ABORT);
     request.cdb.is_some_and(|cdb| (cdb.op(), cdb.action()) == preemption)
+}
+
+/// Makes a change of reservations name the key that its path has: the plain one, or that of a `draining_path`.
+pub(crate) fn name_sender(request: &mut Request, draining_path: Option<u8>) {
+    let mut parameters = request.data_out.to_vec();
+    let key = family(number(&parameters, 0, 8));
+    put_number(&mut parameters, 0, 8, draining_path.map_or(key, |path_number| draining(key, path_number)));
+    request.data_out = parameters.into();
 }
 
 /// Changes the path's key, if it is `old`. To change it to zero is to unregister.

@@ -2,7 +2,7 @@
 //!
 //! A command that changes anything is sent again only after its last attempt has been answered, or has been
 //! ended by a new login on the same path or by a drain from another (see `registrar`). So once a caller has
-//! its answer, no copy of the command is left anywhere, unless it has allowed that (see `stragglers`).
+//! its answer, no copy of the command is left anywhere.
 //!
 //! Commands go only to the *carriers*: the paths that are logged in, admitted, vetted, and best by ALUA. While
 //! there is none, they wait here for as long as it takes.
@@ -22,7 +22,7 @@ use crate::queue::{Command, Effect, Lane, Reply, Request};
 use crate::registrar::Standing;
 use crate::reset::Resets;
 use crate::wire::scsi::{Sense, sense_key, status};
-use crate::{Error, Stats};
+use crate::{Error, Stats, keys};
 
 const BUSY_PAUSE: Duration = Duration::from_millis(5);
 const NOT_READY_PAUSE: Duration = Duration::from_millis(100);
@@ -48,7 +48,7 @@ pub(crate) struct Session {
     pub paths: RefCell<Vec<Rc<Path>>>,
     /// In the order of their portal groups, and so in the same order on every node.
     carriers: RefCell<Vec<Rc<Path>>>,
-    /// The commands that wait for a carrier, or for a straggler.
+    /// The commands that wait for a carrier.
     parked: RefCell<VecDeque<Command>>,
     /// Counts the ordinary commands, so that equally loaded carriers take turns.
     turn: Cell<usize>,
@@ -124,6 +124,11 @@ impl Session {
         self.carriers.borrow().iter().any(|carrier| Rc::ptr_eq(carrier, path))
     }
 
+    /// Whether it will never write again. It then forgets its doubts, though those writes may still land.
+    pub fn has_given_up(&self) -> bool {
+        self.closed.get() || self.fence.get() == Fence::Lost || *self.standing.borrow() == Standing::Fenced
+    }
+
     /// Why the command must not be sent at all, if it must not.
     fn refusal(&self, command: &Command) -> Option<Error> {
         if self.closed.get() {
@@ -136,23 +141,22 @@ impl Session {
 
     /// Urgent commands all take the first carrier. So the heartbeats of a farm stop and resume together, and
     /// no node takes a controller's trouble for another node's death. The rest take the least loaded.
-    fn route(&self, command: Command, queueing: Queueing) {
+    fn route(&self, mut command: Command, queueing: Queueing) {
         if let Some(error) = self.refusal(&command) {
             return command.finish(Err(error));
         }
         let carriers = self.carriers.borrow();
-        let path = if self.would_meet_straggler(&command) {
-            None
-        } else if command.lane == Lane::Urgent || carriers.len() < 2 {
+        let path = if command.lane == Lane::Urgent || carriers.len() < 2 {
             carriers.first()
         } else {
             self.turn.update(|turn| (turn + 1) % carriers.len());
             let in_turn = carriers.iter().cycle().skip(self.turn.get()).take(carriers.len());
             in_turn.min_by_key(|path| path.queue.borrow().load_bytes())
         };
-        // These commands name the node's key, which a draining path does not have.
-        let names_key = command.request.effect() == Effect::ChangesReservations;
-        match (path.filter(|path| !(names_key && path.is_draining())), queueing) {
+        if let Some(path) = path.filter(|_| command.request.effect() == Effect::ChangesReservations) {
+            keys::name_sender(&mut command.request, path.is_draining().then_some(path.number));
+        }
+        match (path, queueing) {
             (Some(path), _) => path.push(command, queueing),
             (None, Queueing::Last) => self.parked.borrow_mut().push_back(command),
             (None, Queueing::First) => self.parked.borrow_mut().push_front(command),
@@ -201,7 +205,7 @@ impl Session {
             self.epoch.update(|epoch| epoch + 1);
             waiting.extend(path.queue.borrow_mut().take_if(|command| command.only_in_login.is_none()));
         }
-        if is_over || *self.standing.borrow() == Standing::Fenced {
+        if self.has_given_up() {
             for path in &paths {
                 waiting.extend(path.queue.borrow_mut().take_if(|command| self.refusal(command).is_some()));
                 waiting.extend(path.doubts.take().commands);
@@ -294,6 +298,8 @@ impl Session {
             || !effect.needs_registration()
             || !self.standing.borrow().needs_admission()
             || !self.has_several_paths()
+            // Most likely its victim's key is gone. The registrar could not look before the drain has ended.
+            || (effect == Effect::ChangesReservations && path.is_draining())
         {
             return command.finish(Err(Error::Fenced));
         }
