@@ -22,6 +22,7 @@ It does not cover io_uring, whose [old entries](bug-an-ended-read-was-made-again
 ## Test
 
 `exactness::foreign::a_read_from_another_volume_into_a_mapping_is_kept`, and `long_reads_from_another_volume_…` there.
+The case `ring` of `tests/known-bugs/bytes/read_into_mapping.c` is expected to fail: it lost 102 reads of 1,000 by io_uring. No test has two containers.
 
 ## Cost
 
