@@ -39,14 +39,17 @@ impl Batch {
         self.due.is_none()
     }
 
-    /// The most that the commit could take after one more transaction. Its true size is not known until
-    /// it is sealed.
-    pub fn bytes_after_next_max(&self) -> usize {
+    /// The most that the commit could take as it is. Its true size is not known until it is sealed.
+    pub fn bytes_max(&self) -> usize {
         COMMIT_OVERHEAD_BYTES
             + self.forgets.len() * FORGET_BYTES
             + self.blocks.len() * BLOCK_RECORD_BYTES_MAX
             + self.releases.len() * RELEASE_BYTES
-            + TRANSACTION_BYTES_MAX
+    }
+
+    /// The same after one more transaction.
+    pub fn bytes_after_next_max(&self) -> usize {
+        self.bytes_max() + TRANSACTION_BYTES_MAX
     }
 
     pub fn is_full(&self) -> bool {

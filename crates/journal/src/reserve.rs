@@ -301,7 +301,12 @@ impl Shared {
     async fn unmap_up_to(&self, end: u64) -> Result<bool> {
         let (start, end) = {
             let state = &mut *self.state.borrow_mut();
-            let free = self.free_part(state);
+            let mut free = self.free_part(state);
+            // The reserve of the slot's last journal may lie anywhere, so the first command also takes what the next
+            // transaction could reach. That has to wait for it.
+            if state.spent.mapped_from == 0 {
+                free.start = state.open + state.batch.bytes_max() as u64;
+            }
             // A disk frees no part of a page.
             let (start, end) =
                 (free.start.max(state.spent.mapped_from), free.end.min(self.ring.page_at_or_after(end)));

@@ -386,3 +386,41 @@ fn ten_nodes_fill_a_disk_that_has_a_volatile_cache_and_leave() {
         });
     }
 }
+
+/// A new journal begins at the start of the ring, and the last one's reserve lies wherever that had got to.
+#[test]
+fn a_node_that_comes_back_to_a_full_disk_can_use_its_old_reserve_wherever_that_lies() {
+    for (overwrites, is_killed) in [(30, false), (70, false), (100, false), (100, true), (300, false)] {
+        on_volume(64 << 30, async |rig| {
+            let mut node = rig.mount().await;
+            node.run(async |fs| put(fs, fs.root(), "kept", &noise(0, MIB)).await.unwrap()).await;
+            let small =
+                node.run(async |fs| put(fs, fs.root(), "small", &noise(0, 3000)).await.unwrap()).await;
+            rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 24 * MIB);
+            fill(rig, &node).await;
+            sleep(2 * SECOND).await;
+            rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+            let restart = async {
+                rig.unmount(&node).await;
+                node = rig.mount().await;
+                let overwrite = async move |fs: &Fs| {
+                    let file = fs.open(small).await.unwrap().0;
+                    for turn in 1..=overwrites {
+                        fs.write(&file, WriteAt::Offset(0), &noise(turn, 3000)).await.unwrap();
+                        fs.flush(&file).await.unwrap();
+                    }
+                };
+                node.run(overwrite).await;
+                sleep(2 * SECOND).await;
+                if is_killed {
+                    rig.kill(&node)
+                } else {
+                    rig.unmount(&node).await
+                }
+                rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+                delete_and_go_on(&rig.mount().await).await;
+            };
+            timeout(60 * SECOND, restart).await.unwrap_or_else(|_| panic!("it hangs after {overwrites}"));
+        });
+    }
+}
