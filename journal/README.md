@@ -180,7 +180,9 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
 - [A read from another volume into a shared mapping was lost](bug-a-read-from-another-volume-was-lost.md)
+- [A refused `fallocate` of a small file did not count as finding the disk full](bug-a-refused-fallocate-did-not-count-as-a-full-disk.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
+- [A write that a full thin disk refused had overwritten old bytes](bug-a-refused-write-had-overwritten-bytes.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)

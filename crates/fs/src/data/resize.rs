@@ -177,8 +177,9 @@ impl Fs {
         edit.fields().size = size.into();
         edit.fields().set(Flag::Inline, false);
         if size > 0 {
+            self.expect_room_on_disk()?;
             let claim = space.claim_run(1, None)?;
-            self.disk.write(claim.extent().start.offset(), self.read_stored(locked, 0..BLOCK).await?).await?;
+            self.write_new(locked, claim.extent(), self.read_stored(locked, 0..BLOCK).await?).await?;
             edit.map(Mapping { index: 0, extent: claim.extent(), written: true }).await?;
             edit.take(claim);
         }

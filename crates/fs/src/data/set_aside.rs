@@ -19,6 +19,7 @@ use allmend_format::node::{Node, item_bytes};
 use bytes::Bytes;
 
 use super::write::split_blocks;
+use super::write_back::Order;
 use super::{BLOCK, blocks_of};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
@@ -154,7 +155,8 @@ impl Fs {
     async fn write_through(&self, locked: &Exclusive, offset: u64, data: &[u8]) -> Result<()> {
         let merged = self.blocks_to_merge(locked, offset..offset + data.len() as u64).await?;
         self.put_in_buffer(locked, offset, data, merged).await?;
-        self.write_out(locked, *self.take_buffer(locked).expect("it has just been filled")).await
+        let buffer = self.take_buffer(locked).expect("it has just been filled");
+        self.write_out(locked, *buffer, Order::NewFirst).await
     }
 
     /// Makes written ones of the unwritten mappings that touch `blocks`, but for any that reaches past the size.

@@ -7,6 +7,7 @@ use allmend_format::inode::{Flag, SIZE_MAX};
 use allmend_format::item::Mapping;
 use allmend_journal::{Cover, Promise};
 
+use super::write_back::Order;
 use super::{BLOCK, blocks_of};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
@@ -141,7 +142,7 @@ impl Fs {
 
     /// Puts `data` in the buffer, and grows the file to at least its end even if it is empty.
     /// If this fails, nothing has changed. But data for which a thin disk cannot promise room is written at once, and may
-    /// then be torn.
+    /// then be torn by a failure other than want of room.
     pub(super) async fn stage(
         &self,
         locked: &Exclusive,
@@ -200,7 +201,7 @@ impl Fs {
     /// Writes back a buffer that holds only a write which has not returned. So a failure is that call's, and no loss.
     async fn write_uncovered(&self, locked: &Exclusive) -> Result<()> {
         let buffer = self.take_buffer(locked).expect("it has just been filled");
-        let written = self.write_out(locked, *buffer).await;
+        let written = self.write_out(locked, *buffer, Order::NewFirst).await;
         if written.is_err() {
             // Some of an overwrite may have landed, so no node may keep its old pages.
             let space = Reservation::empty(&self.pool);

@@ -387,6 +387,42 @@ fn ten_nodes_fill_a_disk_that_has_a_volatile_cache_and_leave() {
     }
 }
 
+#[test]
+fn a_write_that_is_refused_has_overwritten_nothing() {
+    on_volume(64 << 30, async |rig| {
+        let node = rig.mount().await;
+        let file = node.run(async |fs| put(fs, fs.root(), "frame", &noise(1, MIB / 2)).await.unwrap()).await;
+        sleep(SECOND).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+        let write = async move |fs: &Fs| {
+            expect_full(fs.write(&fs.open(file).await.unwrap().0, WriteAt::Offset(0), &noise(2, MIB)).await);
+            assert!(contents(fs, file).await == noise(1, MIB / 2), "the old bytes are gone");
+        };
+        node.run(write).await;
+    });
+}
+
+/// That moves its bytes out of its inode, to a block of their own.
+#[test]
+fn a_refusal_to_set_space_aside_for_a_small_file_leaves_a_disk_that_can_flush() {
+    on_thin_disk(1, async |rig, nodes| {
+        let file = nodes[0].run(async |fs| put(fs, fs.root(), "small", b"small").await.unwrap()).await;
+        sleep(SECOND).await;
+        rig.disk.set_faults(Faults { write_cache_us: 500, ..Faults::default() });
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+        let work = async move |fs: &Fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            for _ in 0..200 {
+                expect_full(fs.allocate(&handle, Allocate::Reserve { keep_size: true }, 0, MIB).await);
+            }
+            assert_eq!(make_files(fs, "frame", 1).await, 0, "the node knows that the disk is full");
+            assert_eq!(contents(fs, file).await, b"small");
+        };
+        nodes[0].run(work).await;
+        rig.unmount(&nodes[0]).await;
+    });
+}
+
 /// A new journal begins at the start of the ring, and the last one's reserve lies wherever that had got to.
 #[test]
 fn a_node_that_comes_back_to_a_full_disk_can_use_its_old_reserve_wherever_that_lies() {
