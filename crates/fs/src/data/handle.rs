@@ -72,6 +72,10 @@ impl Fs {
 
     /// [`Fs::open`] of anything but a directory, for a `caller` that needs these `rights`.
     pub async fn open_for(&self, file: FileId, rights: u32, caller: &dyn Caller) -> Result<(Handle, Attr)> {
+        if rights == crate::EXECUTE {
+            // As in `expect_not_running`, but the question below is asked under a lock that allows no write-back.
+            _ = Box::pin(self.write_back_if_buffered(file)).await;
+        }
         let (opened, is_program) = restart_if_void(async || {
             let locked = self.shared(file).await?;
             locked.permissions(self).await?.check(caller, rights)?;

@@ -30,6 +30,8 @@ impl Inode {
 impl Fs {
     /// Fails if another node runs `file`. Those that are asked need no lock for their answer.
     pub(crate) async fn expect_not_running(&self, file: &Exclusive) -> Result<()> {
+        // A silent node keeps the lock here for seconds, and with it the buffer. A loss is told to the file's writers.
+        _ = Box::pin(self.write_back(file)).await;
         let nodes = self.locks.pinners(file.guard()).await?;
         let runs = |node| self.ask_since::<bool>(Protocols::PROGRAMS, node, peers::RUNS, &file.id);
         let answers = join_all(nodes.into_iter().map(runs));

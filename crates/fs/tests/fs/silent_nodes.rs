@@ -1,10 +1,12 @@
 //! What waits for a node that has fallen silent, and what that node finds when it wakes.
 
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
 use allmend_env::{now, sleep, timeout};
-use allmend_fs::{FileId, Fs, Rename, SetAttr, WriteAt};
+use allmend_fs::{EXECUTE, FileId, Fs, KernelCache, Recall, Rename, Root, SetAttr, WRITE, WriteAt};
+use futures::future::LocalBoxFuture;
 
 use crate::rig::{MIB, Node, Rig, Trap, contents, create, find, mkdir, noise, on_seeded_volume, put};
 
@@ -218,6 +220,54 @@ fn a_chown_outwaits_a_stall_of_the_disk_that_keeps_another_node_from_taking_in_t
             rig.disk.stall(STALL);
             assert!(chown.await - began > STALL + LATE, "the chown returned before its news was taken in");
             opener.run(async move |_| drop(handle)).await;
+        });
+    }
+}
+
+/// A kernel that has every file open for writing.
+struct Writing;
+
+impl KernelCache for Writing {
+    fn recall(&self, _: FileId, _: Recall) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    fn is_being_written(&self, _: FileId) -> bool {
+        true
+    }
+}
+
+#[test]
+fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_it() {
+    for call in ["open", "truncate", "execute"] {
+        story(async |rig, silent, other, dir| {
+            let file = put_files(other, dir, ["program"]).await[0];
+            let change = SetAttr { permissions: Some(0o755), ..SetAttr::default() };
+            other.run(async move |fs| fs.setattr(file, change).await.unwrap()).await;
+            let open = async move |fs: &Fs| {
+                fs.set_kernel_cache(Rc::new(Writing));
+                fs.open_for(file, WRITE, &Root).await.unwrap().0
+            };
+            let _open = silent.run(open).await;
+            let write = async move |fs: &Fs| {
+                let handle = fs.open(file).await.unwrap().0;
+                fs.write(&handle, WriteAt::Offset(0), &noise(2, BYTES)).await.unwrap();
+                handle
+            };
+            let _written = other.run(write).await;
+            silent.host.pause();
+            other.run(async move |fs| match call {
+                "truncate" => {
+                    fs.setattr(file, SetAttr { size: Some(BYTES), ..SetAttr::default() }).await.map(drop)
+                }
+                "open" => fs.open_for(file, WRITE, &Root).await.map(drop),
+                _ => fs.open_for(file, EXECUTE, &Root).await.map(drop),
+            });
+            sleep(Duration::from_secs(1)).await;
+            rig.kill(other);
+            silent.host.resume();
+            let found = silent.run(async move |fs| contents(fs, file).await).await;
+            assert!(found == noise(2, BYTES), "a write from a second before the {call} is lost");
         });
     }
 }
