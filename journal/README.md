@@ -156,6 +156,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
 - [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)
 - [A full volume and one mapped file deadlocked every node](bug-a-full-volume-and-a-mapped-file-deadlocked.md)
+- [A garbled read made a repair say that the volume was mounted](bug-a-garbled-heartbeat-was-taken-for-a-live-node.md)
 - [Hiding a paused node's old ends killed appenders on a healthy one](bug-a-hidden-end-killed-appenders.md)
 - [A job could keep the priority that it was lent](bug-a-job-kept-a-lent-priority.md)
 - [A job stood still in a moved directory, or got ESTALE for its own files](bug-a-job-stood-still-in-a-moved-directory.md)

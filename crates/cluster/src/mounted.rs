@@ -21,6 +21,7 @@ use crate::silence::{Port, find_dead};
 use crate::{Error, Result, Timing, Visit, read_sectors, slots};
 
 const KNOCK_TIME: Duration = Duration::from_secs(1);
+const READS_MAX: usize = 16;
 
 /// Fails if `slot` has a tenant that lives.
 pub(crate) async fn refuse_if_alive(me: &Registrant, slot: Slot, control: &Control) -> Result<()> {
@@ -67,8 +68,7 @@ pub(crate) async fn refuse_if_anybody_lives(
     layout: &Superblock,
     superblock: Option<&Superblock>,
 ) -> Result<()> {
-    let read =
-        async |offsets: Vec<u64>| Result::<_>::Ok(read_sectors(disk, &offsets, Duration::ZERO).await?.bytes);
+    let read = async |offsets: Vec<u64>| read_each_twice_alike(disk, &offsets).await;
     let slots = || (0..SLOTS_MAX).map(Slot);
     let heartbeats = || {
         let lobby = layout.view_area().step_by(SECTOR_BYTES);
@@ -118,6 +118,22 @@ pub(crate) async fn refuse_if_anybody_lives(
         true => Ok(()),
         false => Err(Error::Mounted("a node that still writes its heartbeat".to_owned())),
     }
+}
+
+/// Reads each sector until it gives the same twice in a row, since a bit that flipped on the way is no sign of life.
+/// For one that never does, the last read counts.
+async fn read_each_twice_alike(disk: &Disk, offsets: &[u64]) -> Result<Vec<u8>> {
+    let read = async || Result::<_>::Ok(read_sectors(disk, offsets, Duration::ZERO).await?.bytes);
+    let (mut sectors, mut unsettled) = (read().await?.to_vec(), Vec::from_iter(0..offsets.len()));
+    for _ in 1..READS_MAX {
+        let again = read().await?;
+        let (old, new) = (sectors.as_chunks_mut::<SECTOR_BYTES>().0, again.as_chunks().0);
+        unsettled.retain(|at| std::mem::replace(&mut old[*at], new[*at]) != new[*at]);
+        if unsettled.is_empty() {
+            break;
+        }
+    }
+    Ok(sectors)
 }
 
 /// For how long the owner of `key` may be silent, beyond what is usual.

@@ -182,3 +182,15 @@ fn a_repair_owns_up_to_an_unreadable_first_sector_and_loses_nothing() {
         assert_unchanged(&contents(specimen).await);
     });
 }
+
+#[test]
+fn a_garbled_read_of_the_heartbeats_is_not_taken_for_a_node_that_lives() {
+    for seed in 0..20 {
+        Specimen::with(Image::unmounted(), seed, async |specimen| {
+            specimen.flip_bit(specimen.superblock().view_area().start + 30);
+            specimen.disk.set_faults(Faults { flip_rate: 0.1, ..Faults::default() });
+            let report = specimen.repair().await.unwrap_or_else(|error| panic!("seed {seed}: {error}"));
+            assert!(report.is_sound(), "{report}");
+        });
+    }
+}
