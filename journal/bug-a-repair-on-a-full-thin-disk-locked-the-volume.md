@@ -14,12 +14,15 @@ A repair writes to places that a thin disk has not mapped: its scratch area in t
 Each round first writes what nothing refers to yet, and has the disk map the scratch area and every block that it will overwrite (`fsck/src/repair/storage.rs`). If that is refused, nothing in use has changed. The repair unmaps what it took,
 clears its mark, and says to delete some files and run it again.
 
+## What is left
+
 The mark stays if an earlier run had set it, or if a slot, a journal or the table of bad sectors had to be mended first, and no round has ended since. No mount can make room then, so the repair unmaps the closed journals and tries once more.
 If that is not enough, only more storage helps. The same holds on an array that refuses to overwrite what it has mapped, as one with snapshots may.
+The mark cannot simply be cleared: until a round has ended, such a volume may offer the blocks of a file as free.
 
 ## Test
 
-`crates/fsck/tests/damage/thin.rs`. One of its tests has the storage run out at many points of a repair.
+`crates/fsck/tests/damage/thin.rs`. One of its tests has the storage run out at many points of a repair. `a_repair_that_had_to_mend_a_slot_…` is expected to fail.
 
 ## Cost
 

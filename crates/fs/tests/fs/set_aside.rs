@@ -8,6 +8,10 @@ use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
+use allmend_format::inode::Flag;
+use allmend_format::item::Mapping;
+use allmend_format::node::item_bytes;
+use allmend_format::{BLOCK_BYTES, Block, Superblock};
 use allmend_fs::{Allocate, Error, Fs, Handle, Result, SetAttr, SetXattr, WriteAt};
 
 use crate::rig::*;
@@ -279,4 +283,48 @@ fn a_crash_undoes_an_extension_and_leaves_the_space_that_was_set_aside_for_it() 
         let writes = (1..50).chain((100..400).step_by(2)).collect();
         tear_write_back(1, &[1..80, 1000..2000], writes, at_once);
     }
+}
+
+/// The inode is edited to be as a crash leaves it, since a replay would bring the dead node's blocks along.
+#[test]
+fn an_undone_extension_leaves_the_space_set_aside_though_the_leaf_and_the_volume_are_full() {
+    allmend_env::known_bug("bug-a-crash-took-back-space-set-aside", "the space is gone", || {
+        on_volume(256 * MIB, async |rig| {
+            let node = rig.mount().await;
+            let make = async |fs: &Fs| {
+                let file = create(fs, fs.root(), "file").await.unwrap();
+                fs.write(&file, WriteAt::Offset(1000 * BLOCK), &noise(1, 80 * BLOCK)).await.unwrap();
+                fs.flush(&file).await.map(|()| file.file()).unwrap()
+            };
+            let file = node.run(make).await;
+            rig.unmount(&node).await;
+            let key = Superblock::decode(&rig.disk.peek(0, BLOCK_BYTES)).unwrap().seal_key;
+            let offset = file.block().offset();
+            let read = || Block::verify(&rig.disk.peek(offset, BLOCK_BYTES), key, file.block()).unwrap();
+
+            let pieces = (read().node().free_bytes() / item_bytes(Mapping::BYTES)) as u64;
+            let node = rig.mount().await;
+            let fill_leaf = async move |fs: &Fs| {
+                let handle = fs.open(file).await.unwrap().0;
+                for piece in 0..pieces {
+                    fs.allocate(&handle, KEEP_SIZE, 2 * piece * BLOCK, BLOCK).await.unwrap();
+                }
+            };
+            node.run(fill_leaf).await;
+            rig.unmount(&node).await;
+            let mut inode = read();
+            inode.inode_mut().size = (1001 * BLOCK).into();
+            inode.inode_mut().set(Flag::Trimming, true);
+            inode.inode_mut().set(Flag::KeepsSpace, true);
+            rig.disk.poke(offset, &Vec::<u8>::from(inode.sealed(key)));
+
+            let write = async move |fs: &Fs| {
+                fill(fs).await;
+                let (handle, before) = fs.open(file).await.unwrap();
+                fs.write(&handle, WriteAt::Offset(1000 * BLOCK), b"x").await.unwrap();
+                assert!(fs.getattr(file).await.unwrap().blocks >= before.blocks, "the space is gone");
+            };
+            rig.mount().await.run(write).await;
+        });
+    });
 }

@@ -74,3 +74,17 @@ fn an_unfinished_repair_stays_marked_without_storage_and_takes_that_of_the_journ
         assert!(specimen.repair().await.unwrap().is_sound());
     });
 }
+
+#[test]
+fn a_repair_that_had_to_mend_a_slot_and_then_runs_out_of_storage_leaves_a_volume_that_mounts() {
+    allmend_env::known_bug("bug-a-repair-on-a-full-thin-disk-locked-the-volume", "UnfinishedRepair", || {
+        Specimen::with(Image::unmounted(), 0, async |specimen| {
+            plant(specimen);
+            specimen.flip_bit(specimen.superblock().control_offset(Slot(0)) + 30);
+            specimen.disk.set_backing_bytes(specimen.disk.mapped_bytes() + 8 * BLOCK);
+            specimen.repair().await.unwrap_err();
+            specimen.disk.set_backing_bytes(1 << 40);
+            specimen.mount().await.unwrap().unmount().await.unwrap();
+        });
+    });
+}
