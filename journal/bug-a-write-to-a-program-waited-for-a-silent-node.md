@@ -10,7 +10,7 @@ Those calls ask other nodes whether they run the file or write it, and hold its 
 
 ## Fix
 
-`expect_not_running` writes the buffer back before it asks. A start asks under a shared lock, and writes the buffer back before it takes that. A write that comes between those two steps can still wait.
+`expect_not_running` writes the buffer back before it asks. A start asks under a shared lock, and writes the buffer back before it takes that. If another write has come between those two steps, it says `ETXTBSY` without asking.
 
 ## Test
 

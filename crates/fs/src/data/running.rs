@@ -47,6 +47,10 @@ impl Fs {
         if self.locks.is_unheard_of(Lock::File(file.id).key()) {
             return Ok(());
         }
+        // The caller has just emptied the buffer, so there is a writer here. Its data must not wait for an answer.
+        if file.has_unwritten() {
+            return Err(Error::Running);
+        }
         let nodes = self.locks.holders(Lock::Presence(file.id.block()).key()).await?;
         let writes = async |node| {
             let answer = self.ask_since(Protocols::WRITERS, node, peers::WRITES, &file.id);

@@ -239,7 +239,7 @@ impl KernelCache for Writing {
 
 #[test]
 fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_it() {
-    for call in ["open", "truncate", "execute"] {
+    for call in ["open", "truncate", "execute", "execute beside a write"] {
         story(async |rig, silent, other, dir| {
             let file = put_files(other, dir, ["program"]).await[0];
             let change = SetAttr { permissions: Some(0o755), ..SetAttr::default() };
@@ -249,12 +249,15 @@ fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_i
                 fs.open_for(file, WRITE, &Root).await.unwrap().0
             };
             let _open = silent.run(open).await;
-            let write = async move |fs: &Fs| {
-                let handle = fs.open(file).await.unwrap().0;
-                fs.write(&handle, WriteAt::Offset(0), &noise(2, BYTES)).await.unwrap();
-                handle
+            let handle = Rc::new(other.run(async move |fs| fs.open(file).await.unwrap().0).await);
+            let write = |seed| {
+                let handle = handle.clone();
+                other.run(async move |fs| {
+                    fs.write(&handle, WriteAt::Offset(0), &noise(seed, BYTES)).await.unwrap()
+                })
             };
-            let _written = other.run(write).await;
+            let is_raced = call == "execute beside a write";
+            write(if is_raced { 3 } else { 2 }).await;
             silent.host.pause();
             other.run(async move |fs| match call {
                 "truncate" => {
@@ -263,6 +266,10 @@ fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_i
                 "open" => fs.open_for(file, WRITE, &Root).await.map(drop),
                 _ => fs.open_for(file, EXECUTE, &Root).await.map(drop),
             });
+            if is_raced {
+                sleep(Duration::from_micros(1)).await;
+                write(2).await;
+            }
             sleep(Duration::from_secs(1)).await;
             rig.kill(other);
             silent.host.resume();
