@@ -106,12 +106,14 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 - [`chown(-1, -1)` left a program's set-ID bits](bug-a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping was lost](bug-a-copy-into-a-mapping-was-lost.md)
+- [A crash took back space that had been set aside](bug-a-crash-took-back-space-set-aside.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
 - [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bug-a-lock-outlived-a-close-during-its-wait.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
 - [A ring was taken for idle, or not seen, and its read or append was lost](bug-a-ring-was-not-seen.md)
 - [The close of a direct descriptor of io_uring confirmed nothing](bug-a-rings-close-confirmed-nothing.md)
+- [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
 - [A store past the end of a file entered it when its node extended it](bug-a-store-past-the-end-entered-the-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
@@ -151,7 +153,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)
 - [A mounted copy of the disk joined the original's nodes](bug-a-copy-of-the-disk-joined-the-original.md)
-- [A crash took back space that had been set aside](bug-a-crash-took-back-space-set-aside.md)
 - [A crash undid a hole under a later write](bug-a-crash-undid-a-hole-under-a-later-write.md)
 - [Deleting from an idle node did not end `ENOSPC` on a full thin disk](bug-a-deleter-never-knew-that-the-disk-was-full.md)
 - [A directory that was entered during its move kept its old place for good](bug-a-directory-entered-during-its-move-kept-its-old-place.md)
@@ -164,6 +165,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
 - [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)
 - [A full volume and one mapped file deadlocked every node](bug-a-full-volume-and-a-mapped-file-deadlocked.md)
+- [A garbled read made a repair say that the volume was mounted](bug-a-garbled-heartbeat-was-taken-for-a-live-node.md)
 - [Hiding a paused node's old ends killed appenders on a healthy one](bug-a-hidden-end-killed-appenders.md)
 - [A job could keep the priority that it was lent](bug-a-job-kept-a-lent-priority.md)
 - [A job stood still in a moved directory, or got ESTALE for its own files](bug-a-job-stood-still-in-a-moved-directory.md)
@@ -190,12 +192,14 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
 - [A read from another volume into a shared mapping was lost](bug-a-read-from-another-volume-was-lost.md)
 - [A read showed a write without the store that had come before it](bug-a-read-showed-a-write-without-an-earlier-store.md)
+- [A refused `fallocate` of a small file did not count as finding the disk full](bug-a-refused-fallocate-did-not-count-as-a-full-disk.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
 - [An open directory that had been removed said `ESTALE`](bug-a-removed-open-directory-said-estale.md)
 - [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
+- [A write that a full thin disk refused had overwritten old bytes](bug-a-refused-write-had-overwritten-bytes.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
-- [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
+- [After a restart on a full thin disk, every change hung for good](bug-a-restart-on-a-full-thin-disk-hung.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
 - [A seek on a node that was leaving found an end at 2^62](bug-a-seek-found-the-hidden-end.md)
 - [A short pool forced a checkpoint, though the volume had room](bug-a-short-pool-forced-a-checkpoint.md)
@@ -213,6 +217,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A test stopped the owner of the root directory, and waited for it](bug-a-test-stopped-the-owner-of-the-root.md)
 - [A test waited for a node whose mount another namespace held](bug-a-test-waited-for-a-mount-that-a-stranger-held.md)
 - [The write-back of an earlier store undid `utimes`](bug-a-write-back-undid-utimes.md)
+- [A write to a program was not durable for as long as another node was silent](bug-a-write-to-a-program-waited-for-a-silent-node.md)
 - [A request for an advisory lock waited for a dead node whose fence could not be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)
 - [An append's buffer kept a node from leaving](bug-an-appends-buffer-kept-a-node-from-leaving.md)
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)

@@ -386,3 +386,77 @@ fn ten_nodes_fill_a_disk_that_has_a_volatile_cache_and_leave() {
         });
     }
 }
+
+#[test]
+fn a_write_that_is_refused_has_overwritten_nothing() {
+    on_volume(64 << 30, async |rig| {
+        let node = rig.mount().await;
+        let file = node.run(async |fs| put(fs, fs.root(), "frame", &noise(1, MIB / 2)).await.unwrap()).await;
+        sleep(SECOND).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+        let write = async move |fs: &Fs| {
+            expect_full(fs.write(&fs.open(file).await.unwrap().0, WriteAt::Offset(0), &noise(2, MIB)).await);
+            assert!(contents(fs, file).await == noise(1, MIB / 2), "the old bytes are gone");
+        };
+        node.run(write).await;
+    });
+}
+
+/// That moves its bytes out of its inode, to a block of their own.
+#[test]
+fn a_refusal_to_set_space_aside_for_a_small_file_leaves_a_disk_that_can_flush() {
+    on_thin_disk(1, async |rig, nodes| {
+        let file = nodes[0].run(async |fs| put(fs, fs.root(), "small", b"small").await.unwrap()).await;
+        sleep(SECOND).await;
+        rig.disk.set_faults(Faults { write_cache_us: 500, ..Faults::default() });
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+        let work = async move |fs: &Fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            for _ in 0..200 {
+                expect_full(fs.allocate(&handle, Allocate::Reserve { keep_size: true }, 0, MIB).await);
+            }
+            assert_eq!(make_files(fs, "frame", 1).await, 0, "the node knows that the disk is full");
+            assert_eq!(contents(fs, file).await, b"small");
+        };
+        nodes[0].run(work).await;
+        rig.unmount(&nodes[0]).await;
+    });
+}
+
+/// A new journal begins at the start of the ring, and the last one's reserve lies wherever that had got to.
+#[test]
+fn a_node_that_comes_back_to_a_full_disk_can_use_its_old_reserve_wherever_that_lies() {
+    for (overwrites, is_killed) in [(30, false), (70, false), (100, false), (100, true), (300, false)] {
+        on_volume(64 << 30, async |rig| {
+            let mut node = rig.mount().await;
+            node.run(async |fs| put(fs, fs.root(), "kept", &noise(0, MIB)).await.unwrap()).await;
+            let small =
+                node.run(async |fs| put(fs, fs.root(), "small", &noise(0, 3000)).await.unwrap()).await;
+            rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 24 * MIB);
+            fill(rig, &node).await;
+            sleep(2 * SECOND).await;
+            rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+            let restart = async {
+                rig.unmount(&node).await;
+                node = rig.mount().await;
+                let overwrite = async move |fs: &Fs| {
+                    let file = fs.open(small).await.unwrap().0;
+                    for turn in 1..=overwrites {
+                        fs.write(&file, WriteAt::Offset(0), &noise(turn, 3000)).await.unwrap();
+                        fs.flush(&file).await.unwrap();
+                    }
+                };
+                node.run(overwrite).await;
+                sleep(2 * SECOND).await;
+                if is_killed {
+                    rig.kill(&node)
+                } else {
+                    rig.unmount(&node).await
+                }
+                rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+                delete_and_go_on(&rig.mount().await).await;
+            };
+            timeout(60 * SECOND, restart).await.unwrap_or_else(|_| panic!("it hangs after {overwrites}"));
+        });
+    }
+}
