@@ -91,7 +91,9 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
+- [A read from another volume into a shared mapping is lost](bug-a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bug-a-rename-between-two-links-can-be-refused.md)
+- [A store past the end of a file enters it when its node extends it](bug-a-store-past-the-end-entered-the-file.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
 - [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
 - [getcwd on a paused node shows a moved directory's old path](bug-getcwd-on-a-paused-node-shows-the-old-path.md)
@@ -106,14 +108,13 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`chown(-1, -1)` left a program's set-ID bits](bug-a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping was lost](bug-a-copy-into-a-mapping-was-lost.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
-- [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
 - [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
+- [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bug-a-lock-outlived-a-close-during-its-wait.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
 - [A ring was taken for idle, or not seen, and its read or append was lost](bug-a-ring-was-not-seen.md)
 - [The close of a direct descriptor of io_uring confirmed nothing](bug-a-rings-close-confirmed-nothing.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
-- [A store past the end of a file entered it when its node extended it](bug-a-store-past-the-end-entered-the-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
 - [An ordinary user's mount went by an old mode](bug-a-users-mount-goes-by-an-old-mode.md)
 - [A walk waited for the silent owner of a directory on its way](bug-a-walk-waits-for-a-silent-owner.md)
@@ -186,7 +187,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
-- [A read from another volume into a shared mapping was lost](bug-a-read-from-another-volume-was-lost.md)
+- [A reader's mappings filled its node's memory](bug-a-readers-mappings-filled-the-node.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
 - [An open directory that had been removed said `ESTALE`](bug-a-removed-open-directory-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
@@ -217,8 +218,8 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
 - [An unfinished hole could keep its blocks for good](bug-an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bug-an-unreadable-ring-hid-the-others.md)
-- [In a rolling upgrade, a `chown` or an `open` waited for an older node for ever](bug-an-upgraded-node-asked-an-older-one-for-ever.md)
 - [One unwritable sector locked the volume for good](bug-an-unwritable-sector-locked-the-volume.md)
+- [In a rolling upgrade, a `chown` or an `open` waited for an older node for ever](bug-an-upgraded-node-asked-an-older-one-for-ever.md)
 - [Asynchronous direct writes made a node hold gigabytes](bug-async-writes-fill-a-nodes-memory.md)
 - [Calls waited for a silent node that had owned the directory long ago](bug-calls-wait-for-a-former-owner.md)
 - [Calls went by the dentry of a directory that another node had removed](bug-calls-went-by-a-removed-directorys-dentry.md)
@@ -261,9 +262,9 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`nosuid` was ignored beside `allow-suid`](bug-nosuid-was-ignored-beside-allow-suid.md)
 - [`sendfile` finds a file's old end after its node has left](bug-old-end-shows-after-a-leave.md)
 - [One bad group header or ledger head failed all new data, or hung a node](bug-one-bad-group-header-fails-or-hangs-a-node.md)
+- [One mapped file that waited for a silent node stopped the saving of all stores](bug-one-file-stopped-the-saving-of-stores.md)
 - [In a failover, one node's reset led to a storm of them](bug-one-reset-led-to-a-storm-of-them.md)
 - [One slow write stopped the refilling of a node's pool](bug-one-slow-write-stops-the-refilling-of-a-pool.md)
-- [One mapped file that waited for a silent node stopped the saving of all stores](bug-one-file-stopped-the-saving-of-stores.md)
 - [One `truncate` cut a file, and then the file that replaced it](bug-one-truncate-cut-two-files.md)
 - [One user's deleted files gave everybody `ENOSPC`](bug-one-users-deleted-files-give-all-enospc.md)
 - [A save in a node's own directory waited for seconds](bug-own-saves-wait-for-seconds.md)

@@ -1,6 +1,6 @@
-# A read from another volume into a shared mapping was lost
+# A read from another volume into a shared mapping is lost
 
-What is left of it is [part of an older bug](bug-read-into-a-mapping-was-lost.md).
+**Open.** A fix was made and taken out again. It is [part of an older bug](bug-read-into-a-mapping-was-lost.md).
 
 ## How it showed
 
@@ -10,20 +10,18 @@ Found by an independent tester of what programs see. A job read from one volume 
 
 Every descriptor bypasses the page cache, so a plain `read` pins its buffer as `O_DIRECT` does. The node that dropped the pages never heard of the read, and the node that answered it knew only its own mappings.
 
-## Fix
+## What was tried
 
-Before it replies, the second of those stores the bytes through the caller's mapping, by `/proc/TID/mem` (`kernel/neighbours.rs`). To the first that is a store like any other.
-It pins its page too, so each piece is read back, and stored again if it has gone. `process_vm_writev` would not do: it names its target by an id, which a set-user-ID program can take over once the caller has been killed.
-A node that has filled a page which can be pinned says so by a lock on a byte of `/dev/fuse`, and the others look at their readers only while there is such a lock.
-To say it only when pages are dropped would cost less, but a drop could then come between the other node's check and its reply.
+Before it replied, the second of those stored the bytes through the caller's mapping, by `/proc/TID/mem`, and read them back. A node with such mappings said so by a lock on a byte of `/dev/fuse`,
+and the others looked at their readers only while there was such a lock. That kept the read. But an independent tester of the fix found that it did worse than the bug:
 
-It does not cover io_uring, whose [old entries](bug-an-ended-read-was-made-again.md) would have bytes stored that nobody reads, nor two nodes that have each a `/dev/fuse` of its own, as containers do.
+- **A confirmed write was overwritten.** The storing thread kept a killed job's memory alive while it waited in a page fault. Its store landed after the job had been reaped, over what another node had since written and synced.
+  A store cannot be called back once it waits there, and to hold the job until it ends would make the job unkillable.
+- Reads whose buffer could not be placed said `EIO` with no fault and no other user of the files: one through an overlay, and an `io_submit` that read some bytes twice. The answering node cannot know whether the other has dropped any page.
+- One mapping on any mount made every read on the others look at `/proc/TID/maps`, which took 245 µs in place of 14, and [could take gigabytes](bug-a-readers-mappings-filled-the-node.md).
+
+Besides, any user can take a lock on `/dev/fuse`. So all of it was undone. A sound fix needs the node with the mapped file to make the write, under its own lock, and so a trusted channel between the nodes of a machine.
 
 ## Test
 
-`exactness::foreign::a_read_from_another_volume_into_a_mapping_is_kept`, and `long_reads_from_another_volume_…` there.
-
-## Cost
-
-One `fcntl` for each read. From when a mount maps a file that is open for reading and writing, until it has no such descriptor left, each read on the machine's other mounts costs a look at `/proc/TID/maps`.
-In a build for tests, Python's read of a tiny file then took 245 µs, where it had taken 14.
+`tests/known-bugs/bytes/read_from_another_mount.py volumes` shows the bug. Its scenes `killed` and `overlay` are guards, which fail with the fix that was undone.

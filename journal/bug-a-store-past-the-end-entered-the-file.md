@@ -1,6 +1,6 @@
-# A store past the end of a file entered it when its node extended it
+# A store past the end of a file enters it when its node extends it
 
-Open for a truncate, in some cases, on kernels before 6.17.
+**Open.** A fix was made and taken out again.
 
 ## How it showed
 
@@ -8,27 +8,22 @@ Found by an independent tester of what programs see. A job stored at offset 6,00
 
 ## Cause
 
-Nothing dropped the page with the old end before the size rose. It was later written back whole.
-
-## Fix
-
-A write or an allocation that reaches past the end first has that page written back and dropped (`changing`, in `calls/transfers.rs`).
-
-A truncate cannot wait for that, since the kernel sends no write-back until it has been answered. So the node only starts the drop, and watches its own thread's stack until that has locked the page
-and waits for the write-back. No store can reach the page from then on. The file then grows, and that one write-back is cut at the old end (`shut_out_strays`, in `cache/pages.rs`).
-
-Linux 7.3 clears what lies past the end when it begins a write-back, so there it is enough that the drop has begun. That comes with `iomap`, which FUSE has used for this since 6.17. The cut itself has not been seen to matter on a real kernel.
+Nothing drops the page with the old end before the size rises. It is later written back whole.
 
 ## What was tried
 
-The stack cannot be read by an ordinary user's node, and shows nothing of use if another drop has locked the page first. Nothing is cut then: a thread that is merely asleep may be waiting for the page's lock,
-and a store that followed the truncate would be lost. Two other ways were thought through, and have that same fault. A notification that stores zeros waits for the page's lock, and so can land after the truncate.
-And the kernel drops the pages by itself if the size is left to the reply, but by then another thread may have seen the new size and stored.
+A write or an allocation that reached past the end first had that page written back and dropped. A truncate cannot wait for that, since the kernel sends no write-back until it has been answered.
+So the node only started the drop, watched its own thread's stack until that had locked the page, and cut the one write-back at the old end. An independent tester of the fix found two new bugs:
+
+- [A drop ignores pins](bug-read-into-a-mapping-was-lost.md). So on a single node, reads by io_uring into the mapping said `EIO` once the file had grown, and an `O_DIRECT` read into its last page could be lost.
+- The functions in the stack have other names on Linux 7.3. Each truncate gave up after 100 ms, with the page locked.
+
+To lose a read that a correct program has made is worse than to keep a store that no program should make. So the fix was undone.
+
+A write-back without a drop clears what lies past the end only since Linux 6.17. The node can ask for one only by a `syncfs` of the whole mount, which every extending write would pay for, and which a truncate cannot wait for.
+A notification that stores zeros waits for the page's lock, and so can land after the truncate, over a later store.
 
 ## Test
 
-`exactness::strays`. `…_though_another_node_is_taking_it` is for the rest, and passes on Linux 7.3.
-
-## Cost
-
-A call that extends a mapped file costs a write-back of its last page, and a fault. A truncate that does so waits some milliseconds more.
+The three `…_takes_no_stray_store_into_the_file` in `exactness::strays` are expected to fail. `neither_growth_nor_a_change_of_times_drops_a_mapped_page` there,
+and the guard `tests/known-bugs/bytes/read_from_another_mount.py extend`, fail with the fix that was undone.

@@ -1,15 +1,11 @@
-//! Callers that a node could misread: 32-bit programs, and those whose buffer is on another volume.
+//! Callers that a node could misread: 32-bit programs.
 
 use std::fs::{self, File};
 use std::io::Write;
-use std::os::unix::fs::FileExt;
 use std::process::Command;
-use std::time::Duration;
 
-use allmend_torture::calls::Way;
-
-use crate::common::{Farm, Mapping, Node, Process, contents, wait_until};
-use crate::rig::{PAGE, beside, read_write, tries};
+use crate::common::{Farm, Node, Process, wait_until};
+use crate::rig::PAGE;
 
 /// Builds `foreign.c` for so many `bits`, as `job` on node 1. False if this machine cannot run it.
 fn build(farm: &Farm, bits: u32, call: &str) -> bool {
@@ -94,55 +90,4 @@ fn a_32_bit_programs_append_by_flag_overwrites_no_other_nodes() {
         assert_eq!(fs::read_to_string(farm.path(1, "target")).unwrap(), "firsttherehere");
     }
     farm.finish();
-}
-
-#[test]
-fn a_read_from_another_volume_into_a_mapping_is_kept() {
-    let (sources, targets) = (Farm::new(1), Farm::new(2));
-    fs::write(sources.path(0, "source"), [[1; PAGE], [2; PAGE], [3; PAGE]].concat()).unwrap();
-    fs::write(targets.path(0, "target"), [0; PAGE]).unwrap();
-    let source = File::open(sources.path(0, "source")).unwrap();
-    let mapping = Mapping::new(&read_write(&targets.path(0, "target")), PAGE, true);
-    let target = || fs::read(targets.path(1, "target")).unwrap();
-    for page in 0..3 {
-        let read = || match page {
-            2 => mapping.read_asynchronously(Way::Aio, &source, (page * PAGE) as u64),
-            _ => mapping.read_from(&source, (page * PAGE) as u64, page == 1),
-        };
-        hold(&sources.node(0), "fuse.read.direct", read, || drop(target()));
-        mapping.sync();
-        assert!(target() == [page as u8 + 1; PAGE], "read {page} was lost");
-    }
-    drop((mapping, source));
-    sources.finish();
-    targets.finish();
-}
-
-#[test]
-fn long_reads_from_another_volume_are_kept_while_another_node_keeps_taking_the_mapped_file() {
-    const LEN: usize = 64 * PAGE;
-    let (sources, targets) = (Farm::new(1), Farm::new(2));
-    let bytes = contents(1, 3 * LEN);
-    fs::write(sources.path(0, "source"), &bytes).unwrap();
-    fs::write(targets.path(0, "target"), vec![0; LEN]).unwrap();
-    let source = File::open(sources.path(0, "source")).unwrap();
-    let watched = File::open(targets.path(1, "target")).unwrap();
-    let mapping = Mapping::new(&read_write(&targets.path(0, "target")), LEN, true);
-    let look = |_| {
-        watched.read_at(&mut [0], 0).unwrap();
-        std::thread::sleep(Duration::from_millis(1));
-    };
-    beside(1, look, || {
-        for offset in (0..tries(30, 3000)).map(|round| round % 3 * LEN) {
-            mapping.read_from(&source, offset as u64, false);
-            mapping.sync();
-            assert!(
-                fs::read(targets.path(0, "target")).unwrap() == bytes[offset..][..LEN],
-                "a read was lost"
-            );
-        }
-    });
-    drop((mapping, source, watched));
-    sources.finish();
-    targets.finish();
 }

@@ -95,8 +95,6 @@ struct Locked {
 pub struct Filled {
     bytes: Cell<(u64, u64)>,
     fills: Cell<u32>,
-    /// Where the file ended before a truncate extended it, until the page with that end is filled again.
-    old_end: Cell<Option<u64>>,
 }
 
 impl Filled {
@@ -109,19 +107,7 @@ impl Filled {
         start.max(bytes.start) < end.min(bytes.end)
     }
 
-    /// What belongs in the file of a write-back of `data` at `offset`. See [`Cache::shut_out_strays`].
-    pub fn without_strays<'a>(&self, offset: u64, data: &'a [u8], page_bytes: u64) -> &'a [u8] {
-        let end = offset + data.len() as u64;
-        match self.old_end.get() {
-            Some(old) if (offset..end).contains(&old) && end <= old.next_multiple_of(page_bytes) => {
-                &data[..(old - offset) as usize]
-            }
-            _ => data,
-        }
-    }
-
     fn add(&self, bytes: &Range<u64>) {
-        self.old_end.update(|end| end.filter(|end| !bytes.contains(end)));
         let (start, end) = if self.is_empty() { (bytes.start, bytes.end) } else { self.bytes.get() };
         self.bytes.set((start.min(bytes.start), end.max(bytes.end)));
         self.fills.update(|fills| fills.wrapping_add(1));
@@ -387,22 +373,6 @@ impl Cache {
         if file.any_inode(has_some) {
             let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| has_some(inode)).collect();
             Box::pin(self.dropping(&inodes, &bytes, self.drop_around(file.pages(), &inodes, &bytes))).await;
-        }
-    }
-
-    /// For a truncate that extends a mapped file from `size`. A program may have stored past that end, in the last page.
-    ///
-    /// The page cannot be written back until the truncate has been answered (`fuse_set_nowrite`), and so cannot be
-    /// waited for. But a drop that is waiting for that keeps every store out. So the write-back has only stores from
-    /// before the file grew, and is cut short. If the drop is not seen to have got so far, nothing is cut.
-    pub async fn shut_out_strays(&self, inode: &Inode, size: u64) {
-        let (page, pages) = (self.pages_of(size..size), inode.file.pages());
-        if inode.filled.touches(&page) && !pages.is_filling(inode, size) {
-            pages.were_dropped.set(true);
-            inode.filled.old_end.set(Some(size));
-            if !self.kernel.seize_page(inode.id, page).await {
-                inode.filled.old_end.take();
-            }
         }
     }
 

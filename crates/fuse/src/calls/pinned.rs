@@ -14,13 +14,10 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::timeout;
 use allmend_fs::{Error, WriteAt};
-use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 
-use super::leaving::Stage;
 use super::{Adapter, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::kernel::Buffer;
@@ -33,9 +30,6 @@ const REPEATS_MAX: u32 = 8;
 
 /// From the second time on, recalls wait for the next try: for this long at first, and then for longer.
 const REPEAT_HOLD: Duration = Duration::from_millis(50);
-
-/// How often a read that waits for another mount looks whether this node is leaving.
-const LEAVING_POLL: Duration = Duration::from_millis(200);
 
 /// Which reads may have pinned pages that are no longer dirty.
 #[derive(Default)]
@@ -90,29 +84,6 @@ fn is_mapped(file: &Weak<File>) -> bool {
 }
 
 impl Adapter {
-    /// For a buffer that maps a file of another mount. See `kernel/neighbours.rs`.
-    pub(super) async fn keep_for_neighbours(
-        &self,
-        source: &Inode,
-        offset: u64,
-        data: &Bytes,
-        thread: u32,
-    ) -> Result<(), Errno> {
-        let (kernel, id) = (&self.cache.kernel, source.file.id);
-        let store = || kernel.store_for_neighbours(thread, id.block().0, offset, data);
-        let Some(mut stored) = (!data.is_empty() && thread != 0).then(store).flatten() else { return Ok(()) };
-        loop {
-            match timeout(LEAVING_POLL, &mut stored).await {
-                Ok(true) => return Ok(()),
-                Ok(false) => break,
-                Err(_) if self.stage.get() != Stage::Serving => return Err(Errno::NOTCONN),
-                Err(_) => {}
-            }
-        }
-        tracing::warn!("a read of inode {id} fails, since it cannot be stored to another mount's mapping");
-        Err(Errno::IO)
-    }
-
     /// Must come just before `thread` is answered that `source` has `data` at `offset`.
     pub(super) async fn keep_if_pinned(
         &self,
@@ -178,7 +149,7 @@ impl Adapter {
             .into_iter()
             .find(|(inode, _)| inode.file.id.block().0 == ino)
             .ok_or(Errno::IO)?;
-        let changing = self.changing(&inode.file, Some(offset..offset + data.len() as u64), 0).await?;
+        let changing = self.changing(&inode.file, Some(offset..offset + data.len() as u64)).await?;
         self.fs.write(&open.handle, WriteAt::Within(offset), data).await.map_err(errno)?;
         drop(changing);
         self.cache.expire_attributes(&inode.file).await;

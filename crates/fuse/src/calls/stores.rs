@@ -77,7 +77,6 @@ impl Adapter {
             beside(&mut saves, sleep(PAUSE)).await;
             if self.handles.mappers().is_empty() {
                 self.cache.kernel.expect_no_dirty_pages();
-                self.cache.kernel.tell_neighbours(false);
             }
             if !self.mappers_with_pages().iter().any(|(inode, _)| is_due(inode))
                 || !under_way.borrow().values().all(Save::makes_way)

@@ -44,9 +44,6 @@ impl Adapter {
         }
         let data = self.fs.read(&open.handle, offset, size as usize).await.map_err(errno)?;
         if !self.interrupts.is_abandoned(request) {
-            self.keep_for_neighbours(inode, offset, &data, request.header.thread).await?;
-        }
-        if !self.interrupts.is_abandoned(request) {
             self.keep_if_pinned(inode, offset, &data, request.header.thread).await?;
         }
         Ok(Reply::Data(data))
@@ -103,9 +100,6 @@ impl Adapter {
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
             } else if !is_spoilt {
-                if to_modify {
-                    self.cache.kernel.tell_neighbours(true);
-                }
                 note_again.inspect(|note| note());
                 fill.finish();
                 return Ok(Reply::Data(data));
@@ -124,12 +118,10 @@ impl Adapter {
     }
 
     /// For a call that changes `bytes` of a file, or appends to it: those pages are absent while the result lives.
-    /// So is the last page, if the call `reaches` past the end: what has been stored there must not enter the file.
     pub(super) async fn changing<'a>(
         &self,
         file: &'a File,
         bytes: Option<Range<u64>>,
-        reaches: u64,
     ) -> Result<impl Sized + use<'a>, Errno> {
         loop {
             if file.has_truncators() {
@@ -143,12 +135,6 @@ impl Adapter {
                     None => self.fs.getattr(file.id).await.map_err(errno)?.size..u64::MAX,
                 };
                 self.cache.drop_pages(file, bytes, |_| true).await;
-                if file.is_mapped() && file.has_pages() && reaches > 0 {
-                    let size = self.fs.getattr(file.id).await.map_err(errno)?.size;
-                    if size < reaches {
-                        self.cache.drop_pages(file, size..size, |_| true).await;
-                    }
-                }
             }
             if let Some(alone) = self.cache.try_resizing(file).await {
                 return Ok((turn, alone));
@@ -239,7 +225,7 @@ impl Adapter {
             let whole = call.as_ref().and_then(|it| it.whole.clone()).filter(|_| piece == Piece::First);
             let data = whole.unwrap_or_else(|| write.data.clone());
             let bytes = offset..offset + data.len() as u64;
-            let changing = self.changing(file, (at != WriteAt::End).then_some(bytes), offset).await?;
+            let changing = self.changing(file, (at != WriteAt::End).then_some(bytes)).await?;
             match self.fs.write_for(&open.handle, at, &data, sender).await {
                 Err(Error::Displaced) if at == WriteAt::EndAt(offset) => drop(changing),
                 outcome => break (changing, data, outcome),
@@ -296,7 +282,6 @@ impl Adapter {
         offset: u64,
         data: &[u8],
     ) -> Result<(), Errno> {
-        let data = inode.filled.without_strays(offset, data, self.cache.kernel.page_bytes());
         failpoint("fuse.write_mapped.before_write").await;
         let at =
             if planted(Bug::PageUndoesTruncate) { WriteAt::Offset(offset) } else { WriteAt::Within(offset) };
@@ -327,8 +312,7 @@ impl Adapter {
         failpoint("fuse.allocate.begin").await;
         let must_confirm = self.is_closed_unheard(&open, request.header.thread).await;
         let punches = !matches!(how, Allocate::Reserve { .. });
-        let bytes = offset..if punches { end } else { offset };
-        let _changing = self.changing(file, Some(bytes), if keep_size { 0 } else { end }).await?;
+        let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
         let _punching = punches.then(|| file.punching());
         let is_stuck = async || {
             if !punches || keep_size || !inode.size.may_be_above(end) {

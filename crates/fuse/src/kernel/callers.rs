@@ -5,6 +5,7 @@
 
 use std::collections::HashMap;
 use std::fs::File;
+use std::io::{BufRead, BufReader};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
@@ -129,36 +130,21 @@ pub fn may_wait_for_page(thread: u32) -> bool {
     place.is_none_or(|it| it == "0" || it.contains("folio") || it.contains("page"))
 }
 
+/// The mappings of `thread`, without their paths: a user can have gigabytes of those.
 pub(super) fn maps(thread: u32) -> String {
-    String::from_utf8_lossy(&std::fs::read(format!("/proc/{thread}/maps")).unwrap_or_default()).into_owned()
+    let mut kept = String::new();
+    let Ok(file) = File::open(format!("/proc/{thread}/maps")) else { return kept };
+    for line in BufReader::new(file).split(b'\n').map_while(Result::ok) {
+        let before_path = line.iter().position(|byte| *byte == b'/').unwrap_or(line.len());
+        kept += String::from_utf8_lossy(&line[..before_path]).trim_end();
+        kept.push('\n');
+    }
+    kept
 }
 
 /// See [`Kernel::buffer_of`](super::Kernel::buffer_of).
 pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>, may_repeat: bool) -> Buffer {
-    let rings = if may_repeat { Rings::Repeat } else { Rings::Search };
-    find_buffer(thread, &|it| it == connection, rings, ino, bytes)
-}
-
-/// The same among the mappings of the connections that are `chosen`. A ring is not looked at: its old entries would have
-/// bytes stored that nobody is reading.
-pub fn foreign_buffer_of(thread: u32, chosen: Chosen<'_>, ino: u64, bytes: Range<u64>) -> Buffer {
-    find_buffer(thread, chosen, Rings::Ignore, ino, bytes)
-}
-
-/// Chooses among connections, by their numbers.
-type Chosen<'a> = &'a dyn Fn(u32) -> bool;
-
-/// What is done about a read by `io_uring`.
-#[derive(PartialEq)]
-enum Rings {
-    Ignore,
-    Search,
-    /// Search only if the kernel would not make it again.
-    Repeat,
-}
-
-fn find_buffer(thread: u32, chosen: Chosen<'_>, rings: Rings, ino: u64, bytes: Range<u64>) -> Buffer {
-    let mappings: Vec<_> = maps(thread).lines().filter_map(|line| shared_mapping(line, chosen)).collect();
+    let mappings: Vec<_> = maps(thread).lines().filter_map(|line| shared_mapping(line, connection)).collect();
     if mappings.is_empty() {
         return Buffer::Elsewhere;
     }
@@ -167,10 +153,7 @@ fn find_buffer(thread: u32, chosen: Chosen<'_>, rings: Rings, ino: u64, bytes: R
     let Some((number, [fd, address, count, offset, ..])) = call.filter(|call| reads.contains(&call.0)) else {
         let Submissions { all, ended, .. } = match call.map(|call| call.0) {
             Some(FOREIGN) => return Buffer::PerhapsMapped,
-            Some(libc::SYS_io_uring_enter) if rings == Rings::Repeat => return Buffer::Repeatable,
-            number if rings == Rings::Ignore && number != Some(libc::SYS_io_submit) => {
-                return Buffer::Elsewhere;
-            }
+            Some(libc::SYS_io_uring_enter) if may_repeat => return Buffer::Repeatable,
             _ => submissions(thread, call, &memory).unwrap_or_default(),
         };
         let mut among = |all| buffer_among(all, &memory, &mut descriptors, &mappings, ino, bytes.clone());
@@ -302,19 +285,19 @@ impl Descriptors {
     }
 }
 
-/// A shared writable mapping of a file on a volume.
+/// A shared writable mapping of one of our files.
 struct Mapping {
     addresses: Range<u64>,
     ino: u64,
     offset: u64,
 }
 
-fn shared_mapping(line: &str, chosen: Chosen<'_>) -> Option<Mapping> {
+fn shared_mapping(line: &str, connection: u32) -> Option<Mapping> {
     let mut fields = line.split_ascii_whitespace();
     let ((start, end), rights) = (fields.next()?.split_once('-')?, fields.next()?);
     let (offset, (major, minor), ino) = (fields.next()?, fields.next()?.split_once(':')?, fields.next()?);
     let mapping = Mapping { addresses: hex(start)?..hex(end)?, ino: ino.parse().ok()?, offset: hex(offset)? };
-    (rights.contains('w') && rights.ends_with('s') && hex(major)? == 0 && chosen(hex(minor)? as u32))
+    (rights.contains('w') && rights.ends_with('s') && (hex(major)?, hex(minor)?) == (0, connection.into()))
         .then_some(mapping)
 }
 
@@ -330,12 +313,7 @@ fn parts(segments: &[Range<u64>], mappings: &[Mapping], wanted: Range<u64>) -> V
             if start < end {
                 let index = |address: u64| (before + (address - segment.start) - wanted.start) as usize;
                 let offset = mapping.offset + (start - mapping.addresses.start);
-                parts.push(MappedPart {
-                    bytes: index(start)..index(end),
-                    address: start,
-                    ino: mapping.ino,
-                    offset,
-                });
+                parts.push(MappedPart { bytes: index(start)..index(end), ino: mapping.ino, offset });
             }
         }
         before = before.saturating_add(segment.end - segment.start);
@@ -354,10 +332,10 @@ mod tests {
             "3000-4000 rw-p 0 00:2a 7 /a",
             "9000-a000 rw-s 0 00:2b 7 /c",
         ];
-        let mappings = Vec::from_iter(lines.iter().filter_map(|line| shared_mapping(line, &|it| it == 0x2a)));
+        let mappings = Vec::from_iter(lines.iter().filter_map(|line| shared_mapping(line, 0x2a)));
         let found = parts(&[0x9000..0x9100, 0x2f00..0x3100, 0x1000..0x2000], &mappings, 0x180..0x400);
-        let part = |bytes, address, offset| MappedPart { bytes, address, ino: 7, offset };
-        assert_eq!(found, [part(0..0x80, 0x2f80, 0x9f80), part(0x180..0x280, 0x1000, 0x8000)]);
+        let part = |bytes, offset| MappedPart { bytes, ino: 7, offset };
+        assert_eq!(found, [part(0..0x80, 0x9f80), part(0x180..0x280, 0x8000)]);
     }
 
     #[test]

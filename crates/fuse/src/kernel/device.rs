@@ -23,7 +23,6 @@ use zerocopy::IntoBytes;
 use super::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use super::board::{Board, Posted};
 use super::mountpoint::Mountpoint;
-use super::neighbours::Neighbours;
 use super::notification::Notification;
 use super::notifier::Notifier;
 use super::own_calls::OwnCalls;
@@ -47,7 +46,6 @@ pub struct Device {
     fd: AsyncFd<Arc<OwnedFd>>,
     timeouts: Timeouts,
     notifier: Notifier,
-    neighbours: Neighbours,
     procfs: Procfs,
     pub board: Rc<Board>,
     own_calls: OwnCalls,
@@ -62,7 +60,6 @@ impl Device {
         rustix::io::ioctl_fionbio(&fd, true)?;
         let fd = Arc::new(fd);
         let notifier = Notifier::new(fd.clone());
-        let neighbours = Neighbours::new(fd.clone(), mountpoint.connection());
         // SAFETY: an `Arc<OwnedFd>` keeps one and the same descriptor open for as long as it lives.
         let fd = unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE | Interest::ERROR) }?;
         let connection = mountpoint.connection();
@@ -71,7 +68,6 @@ impl Device {
             fd,
             timeouts: Timeouts::new()?,
             notifier,
-            neighbours,
             procfs,
             board: Board::new()?,
             own_calls,
@@ -216,20 +212,6 @@ impl Kernel for Device {
         look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
     }
 
-    fn store_for_neighbours(
-        &self,
-        thread: u32,
-        ino: u64,
-        offset: u64,
-        data: &Bytes,
-    ) -> Option<LocalBoxFuture<'static, bool>> {
-        self.neighbours.store(thread, ino, offset, data).map(FutureExt::boxed_local)
-    }
-
-    fn tell_neighbours(&self, has_mappings: bool) {
-        self.neighbours.announce(has_mappings);
-    }
-
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
         self.own_calls.size_of(inode).boxed_local()
     }
@@ -256,10 +238,6 @@ impl Kernel for Device {
 
     fn send_dirty_pages(&self) -> LocalBoxFuture<'static, bool> {
         self.own_calls.syncfs().boxed_local()
-    }
-
-    fn seize_page(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {
-        self.notifier.seize(Notification::DropPages(inode, bytes)).boxed_local()
     }
 
     fn note_waiter(&self, thread: u32) {

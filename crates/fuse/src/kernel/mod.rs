@@ -12,7 +12,6 @@ mod dialects;
 mod forced;
 pub mod handshake;
 pub mod mountpoint;
-mod neighbours;
 pub mod notification;
 mod notifier;
 pub mod own_calls;
@@ -151,21 +150,6 @@ pub trait Kernel {
         Box::pin(async { Buffer::Elsewhere })
     }
 
-    /// Stores `data`, which `thread` is waiting to read from `offset` in the file with the number `ino`, to those parts of its
-    /// buffer that map a file of another mount. The result is false if that fails. `None` if no mount has such mappings.
-    fn store_for_neighbours(
-        &self,
-        _thread: u32,
-        _ino: u64,
-        _offset: u64,
-        _data: &Bytes,
-    ) -> Option<LocalBoxFuture<'static, bool>> {
-        None
-    }
-
-    /// Tells the other mounts whether this one `has_mappings` that can be the buffer of a read.
-    fn tell_neighbours(&self, _has_mappings: bool) {}
-
     /// An inode's `i_size`, by a call that sends no request for it. `None` if it cannot be reached.
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>>;
 
@@ -191,12 +175,6 @@ pub trait Kernel {
     /// Ready once the kernel has queued the write-back of every dirty page. False if it could not be asked to.
     fn send_dirty_pages(&self) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
-    }
-
-    /// Starts to drop the page with these `bytes`. True once it has gone, or can take no store until it has.
-    fn seize_page(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {
-        let drop = self.notify(Notification::DropPages(inode, bytes));
-        Box::pin(async move { allmend_env::timeout(GRACE, drop).await.is_ok() })
     }
 
     /// Names a caller that has a file open or mapped, and is about to wait for such calls.
@@ -357,8 +335,6 @@ pub enum Buffer {
 pub struct MappedPart {
     /// Which, counted from the first of the reply.
     pub bytes: Range<usize>,
-    /// Where they begin in the caller's memory.
-    pub address: u64,
     /// The file's number.
     pub ino: u64,
     /// Where in it they begin.

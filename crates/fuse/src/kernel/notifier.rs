@@ -10,7 +10,7 @@
 
 use std::collections::VecDeque;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread;
 use std::time::Duration;
 
@@ -21,7 +21,6 @@ use tokio::sync::oneshot;
 use super::apart::apart;
 use super::device::notify;
 use super::notification::Notification;
-use super::{Sight, procfs};
 
 /// Up to this many threads are started as soon as a job finds none idle.
 const THREADS_FREELY: usize = 4;
@@ -29,9 +28,6 @@ const THREADS_FREELY: usize = 4;
 const STUCK: Duration = Duration::from_millis(2);
 /// A thread that has been idle for this long exits.
 const IDLE_MAX: Duration = Duration::from_secs(5);
-/// How long a drop is given to lock its page, and how often it may be found asleep before it has.
-const SEIZE_MAX: Duration = Duration::from_secs(5);
-const SEIZE_SLEEPS_MAX: u32 = 25;
 const STACK_BYTES: usize = 128 << 10;
 
 const FUSE_DEV_IOC_CLONE: libc::Ioctl = 0x8004_E500_u32 as _;
@@ -56,8 +52,6 @@ struct Queue {
 
 struct Job {
     notification: Notification,
-    /// Gets the id of the thread that sends it.
-    sender: Option<Arc<OnceLock<u32>>>,
     done: oneshot::Sender<bool>,
 }
 
@@ -69,39 +63,9 @@ impl Notifier {
 
     /// See [`Kernel::notify`](super::Kernel::notify).
     pub fn start(&self, notification: Notification) -> impl Future<Output = bool> + use<> {
-        self.queue(notification, None)
-    }
-
-    /// See [`Kernel::seize_page`](super::Kernel::seize_page).
-    pub fn seize(&self, drop: Notification) -> impl Future<Output = bool> + use<> {
-        let sender = Arc::new(OnceLock::new());
-        let mut dropped = Box::pin(self.queue(drop, Some(sender.clone())));
-        async move {
-            let (give_up, mut sleeps) = (now() + SEIZE_MAX, 0);
-            while now() < give_up && sleeps < SEIZE_SLEEPS_MAX {
-                if timeout(STUCK, &mut dropped).await.is_ok() {
-                    return true;
-                }
-                let Some(&thread) = sender.get() else { continue };
-                if matches!(procfs::look_at(thread).await, Sight::Blocked) {
-                    match awaits_write_back(thread) {
-                        Some(false) => sleeps += 1,
-                        seen => return seen.is_some(),
-                    }
-                }
-            }
-            false
-        }
-    }
-
-    fn queue(
-        &self,
-        notification: Notification,
-        sender: Option<Arc<OnceLock<u32>>>,
-    ) -> impl Future<Output = bool> + use<> {
         let (done, mut finished) = oneshot::channel();
         let pool = self.0.clone();
-        pool.queue().jobs.push_back(Job { notification, sender, done });
+        pool.queue().jobs.push_back(Job { notification, done });
         pool.work.notify_one();
         pool.grow_if_stuck();
         async move {
@@ -113,15 +77,6 @@ impl Notifier {
             }
         }
     }
-}
-
-/// Whether a drop has locked its page, and waits until that is written back. To read a stack takes `CAP_SYS_ADMIN` on the host.
-fn awaits_write_back(thread: u32) -> Option<bool> {
-    let stack = procfs::read(thread, "stack")?;
-    let is_in =
-        |function: &str| stack.split(|byte| b" +.".contains(byte)).any(|name| name == function.as_bytes());
-    let waits = ["folio_wait_writeback", "fuse_launder_folio", "fuse_wait_on_page_writeback"];
-    Some(is_in("invalidate_inode_pages2_range") && waits.into_iter().any(is_in))
 }
 
 /// Another descriptor of the same connection, with a list of requests of its own.
@@ -153,10 +108,7 @@ impl Pool {
 
     fn work(&self) {
         while let Some(job) = self.next_job() {
-            let send = || {
-                job.sender.as_ref().inspect(|it| _ = it.set(rustix::thread::gettid().as_raw_pid() as u32));
-                Some(notify(&*self.device, &job.notification))
-            };
+            let send = || Some(notify(&*self.device, &job.notification));
             // SAFETY: it uses no other descriptor.
             let was_found = unsafe { apart(Some(&self.device), || Some(()), send) };
             let _ = job.done.send(was_found.expect("a node that cannot invalidate must stop"));
