@@ -114,9 +114,9 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bug-a-lock-outlived-a-close-during-its-wait.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
+- [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A ring was taken for idle, or not seen, and its read or append was lost](bug-a-ring-was-not-seen.md)
 - [The close of a direct descriptor of io_uring confirmed nothing](bug-a-rings-close-confirmed-nothing.md)
-- [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
 - [An ordinary user's mount went by an old mode](bug-a-users-mount-goes-by-an-old-mode.md)
@@ -134,6 +134,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node that left uncovered its mount point to running jobs](bug-leaving-uncovers-the-bare-directory.md)
 - [On LIO, a fenced node's write landed after the fence](bug-lio-preempts-without-waiting.md)
 - [A file's new owner was refused a change through an old descriptor](bug-new-owner-cannot-set-an-acl.md)
+- [One mapped file that waited for a silent node stopped the saving of all stores](bug-one-file-stopped-the-saving-of-stores.md)
 - [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bug-one-path-had-two-inodes.md)
 - [The node's own `syncfs` made `umount` say `EBUSY`](bug-own-syncfs-made-umount-fail.md)
 - [Pages stayed behind a busy one while their node was silent](bug-pages-stay-behind-a-busy-one.md)
@@ -193,12 +194,12 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
 - [A read showed a write without the store that had come before it](bug-a-read-showed-a-write-without-an-earlier-store.md)
-- [A refused `fallocate` of a small file did not count as finding the disk full](bug-a-refused-fallocate-did-not-count-as-a-full-disk.md)
 - [A reader's mappings filled its node's memory](bug-a-readers-mappings-filled-the-node.md)
+- [A refused `fallocate` of a small file did not count as finding the disk full](bug-a-refused-fallocate-did-not-count-as-a-full-disk.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
+- [A write that a full thin disk refused had overwritten old bytes](bug-a-refused-write-had-overwritten-bytes.md)
 - [An open directory that had been removed said `ESTALE`](bug-a-removed-open-directory-said-estale.md)
 - [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
-- [A write that a full thin disk refused had overwritten old bytes](bug-a-refused-write-had-overwritten-bytes.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [After a restart on a full thin disk, every change hung for good](bug-a-restart-on-a-full-thin-disk-hung.md)
@@ -273,7 +274,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`nosuid` was ignored beside `allow-suid`](bug-nosuid-was-ignored-beside-allow-suid.md)
 - [`sendfile` finds a file's old end after its node has left](bug-old-end-shows-after-a-leave.md)
 - [One bad group header or ledger head failed all new data, or hung a node](bug-one-bad-group-header-fails-or-hangs-a-node.md)
-- [One mapped file that waited for a silent node stopped the saving of all stores](bug-one-file-stopped-the-saving-of-stores.md)
 - [In a failover, one node's reset led to a storm of them](bug-one-reset-led-to-a-storm-of-them.md)
 - [One slow write stopped the refilling of a node's pool](bug-one-slow-write-stops-the-refilling-of-a-pool.md)
 - [One `truncate` cut a file, and then the file that replaced it](bug-one-truncate-cut-two-files.md)

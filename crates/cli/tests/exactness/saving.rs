@@ -70,6 +70,11 @@ fn stores_become_durable_while_another_node_has_yet_to_hear_that_their_file_has_
 
 #[test]
 fn stores_are_saved_while_those_to_another_file_are_held_up() {
+    let bug = "bug-one-file-stopped-the-saving-of-stores";
+    allmend_env::known_race(bug, "a store has stayed in the kernel", store_beside_a_file_that_is_held_up);
+}
+
+fn store_beside_a_file_that_is_held_up() {
     let farm = Farm::new(1);
     let node = farm.node(0);
     let [held, free] = ["held", "free"].map(|name| mapped(&farm, name));

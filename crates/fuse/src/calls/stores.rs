@@ -83,7 +83,8 @@ impl Adapter {
             {
                 continue;
             }
-            let are_sent = beside(&mut saves, self.send_unless_held_up(&mut sending)).await;
+            // Pages are not dropped just because the flusher is held up. A read may have pinned one, and would be lost.
+            let are_sent = beside(&mut saves, self.send_unless_held_up(&mut sending)).await.unwrap_or(true);
             for (inode, open) in self.mappers_with_pages().into_iter().filter(|(inode, _)| is_due(inode)) {
                 let save = Save { inode: inode.clone(), passed_over: Cell::default() };
                 under_way.borrow_mut().insert(inode.id, save);
@@ -98,8 +99,9 @@ impl Adapter {
     }
 
     /// Has the kernel send its dirty pages, and says whether it has. A close that waits for a write-back stops its one
-    /// flusher (`inode_sleep_on_writeback`). The `syncfs` is then left in `sending`, so that no more pile up behind it.
-    async fn send_unless_held_up(&self, sending: &mut Option<LocalBoxFuture<'static, bool>>) -> bool {
+    /// flusher (`inode_sleep_on_writeback`). Then this gives `None`, and the `syncfs` is left in `sending`, so that no more
+    /// pile up behind it.
+    async fn send_unless_held_up(&self, sending: &mut Option<LocalBoxFuture<'static, bool>>) -> Option<bool> {
         sending.take_if(|earlier| earlier.now_or_never().is_some());
         let stands_still =
             |inode: &Inode| inode.file.pages().waiting_since().is_some_and(|it| it.elapsed() >= PAUSE);
@@ -107,9 +109,9 @@ impl Adapter {
         loop {
             if let Ok(are_sent) = timeout(PATIENCE, &mut *send).await {
                 *sending = None;
-                return are_sent;
+                return Some(are_sent);
             } else if self.mappers_with_pages().iter().any(|(inode, _)| stands_still(inode)) {
-                return false;
+                return None;
             }
         }
     }
@@ -130,7 +132,7 @@ impl Adapter {
     /// The same for one inode, whose dirty pages the kernel may have been made to send.
     async fn take_stores(&self, inode: &Rc<Inode>, are_sent: bool) {
         if !are_sent {
-            // This needs neither a path to the mount nor the flusher, but every page must be read again.
+            // This needs no path to the mount, but every page must be read again.
             self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true).await;
         }
         self.cache.finish_write_backs(std::slice::from_ref(inode), &WHOLE_FILE).await;
@@ -138,7 +140,7 @@ impl Adapter {
 
     /// Has the stores to `file` written back, if that can be done without dropping a page, which a read may have pinned.
     pub(super) async fn try_to_collect_stores_of(&self, file: &File) {
-        if file.has_pages() && self.send_unless_held_up(&mut None).await {
+        if file.has_pages() && self.send_unless_held_up(&mut None).await == Some(true) {
             self.cache.finish_write_backs(&file.inodes(), &WHOLE_FILE).await;
         }
     }
