@@ -176,3 +176,29 @@ fn another_disk_at_the_same_address_gets_none_of_our_writes() {
         write.await.unwrap();
     });
 }
+
+/// Each broken connection costs up to 2 s here, and a node whose heartbeat stands still for 6 s is fenced.
+#[test]
+fn a_burst_that_is_sent_again_and_again_does_not_keep_heartbeats_from_the_disk() {
+    simulate(40, async || {
+        let server = new_disk(Faults::default());
+        let disk = connect(&server).await;
+        let faults =
+            Faults { late_writes_ms: 2000, unabortable_writes: true, jitter_us: 500, ..Faults::default() };
+        server.set_faults(Faults { lost_answer_rate: 0.01, ..faults });
+        let write = |sector: u64| disk.write(sector * 512, vec![1; 512].into());
+        let burst = futures::future::join_all((1..=2000).map(write));
+        let beat = async {
+            loop {
+                let began = now();
+                disk.urgent().write(0, vec![2; 512].into()).await.unwrap();
+                assert!(now() - began < Duration::from_secs(6), "a heartbeat took {:?}", now() - began);
+            }
+        };
+        tokio::select! {
+            biased;
+            () = beat => {}
+            written = burst => assert!(written.iter().all(Result::is_ok)),
+        }
+    });
+}
