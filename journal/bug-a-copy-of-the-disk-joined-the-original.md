@@ -30,4 +30,4 @@ The disk's serial number would not do: a copy of the stand-in's directory has th
 
 ## Cost
 
-The first call from a node that has joined since the last list waits for one READ KEYS. Both ends must speak version 7 of the protocol.
+The first call from a node that has joined since the last list waits for one READ KEYS. Both ends must speak version 8 of the protocol.

@@ -19,4 +19,4 @@ They refuse no work on hearsay, and do not pass it on: two nodes would keep each
 
 ## Cost
 
-A new message in version 7 of the protocol. A node of an earlier release is not told.
+A new message in version 8 of the protocol. A node of an earlier release is not told.

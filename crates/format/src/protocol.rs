@@ -21,7 +21,7 @@ pub struct Protocols {
 impl Protocols {
     /// What this release speaks. A release that adds a message raises `newest`, and sends that message only
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
-    pub const SPOKEN: Self = Self { oldest: 4, newest: 7 };
+    pub const SPOKEN: Self = Self { oldest: 4, newest: 8 };
 
     /// The first version in which a directory's owner can be told not to make a change.
     pub const WITHDRAWALS: u16 = 5;
@@ -42,7 +42,7 @@ impl Protocols {
     pub const RESERVES: u16 = 5;
 
     /// The first version in which a node says that it finds a thin disk full.
-    pub const FULL_DISKS: u16 = 7;
+    pub const FULL_DISKS: u16 = 8;
 
     /// The first version in which nodes tell each other of the directories that they move.
     pub const MOVES: u16 = 5;
@@ -63,7 +63,7 @@ impl Protocols {
     pub const BLOCKAGES: u16 = 5;
 
     /// The first in which two peers make sure that they have the same disk, and not a copy of it.
-    pub const SAME_DISK: u16 = 7;
+    pub const SAME_DISK: u16 = 8;
 
     /// The newest version in both ranges, if there is one.
     pub fn agree(self, other: Self) -> Option<u16> {
