@@ -10,7 +10,7 @@ The next guardian counts the silence from the last heartbeat that it has heard o
 
 ## Fix
 
-A guardian reads the slot of a void ward once. If a fence has begun, it finishes that at once. This costs no node its mount: one that wakes reads the note, and stops.
+A guardian reads the slot of a ward that an earlier one has voided, once. If a fence has begun, it finishes that at once. This costs no node its mount: one that wakes reads the note, and stops.
 
 ## Test
 
@@ -18,4 +18,9 @@ A guardian reads the slot of a void ward once. If a fence has begun, it finishes
 
 ## Cost
 
-One read for each node whose lease is declared void.
+One read for each void node that changes its guardian. If that happens while `allmend fence` is held up for over 1 s in the midst of its fence, the two contest it, and the proof is a reset.
+
+## At first it spoilt the fence of a tool that lived
+
+Found by an independent tester who was trying to break this fix. The first guardian looked too, and took the note of `allmend fence` for a dead guardian's. If the tool was held up for 2.5 s, the guardian contested its fence.
+On an array that refuses resets, the recovery then took 3 minutes. Now a guardian that has set about voiding the lease itself does not look. The test is `but_the_first_guardian_does_not_spoil_a_slow_fence_by_order`.

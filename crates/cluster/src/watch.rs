@@ -10,7 +10,7 @@
 //! | silent         | beating                 | a survey, for `partition` to judge     |
 //! | any            | still beyond its lease  | void, by its guardian (see `void`)     |
 //! | any            | still beyond `patience` | fenced and recovered, by its guardian  |
-//! | any            | void, its fence begun   | the same, at once                      |
+//! | any            | void, its fence begun   | the same, at once by a later guardian  |
 //! | answers        | still, hearing nothing  | the same, sooner (see `stranded`)      |
 //! | any            | far slower than ours    | the same, in the end (see `lag`)       |
 //!
@@ -271,11 +271,15 @@ impl Watch {
         }
     }
 
-    /// Reads the slot of a void `ward`, once. If an earlier guardian has left its note there, the ward has had all
-    /// its time, and would stop if it woke.
+    /// Reads the slot of a `ward` that an earlier guardian has voided, once. If that one has left its note there, the
+    /// ward has had all its time, and would stop if it woke. A note that the first guardian finds is a tool's, which
+    /// is most likely still at work, and a second fencer would spoil its proof.
     fn look_for_fencer(&mut self, ward: NodeId) {
         let (me, case) = (&self.node.me, self.cases.get_mut(&ward).expect("every ward has a case"));
-        if me.views.roster().state(ward) == Some(State::Void) && case.has_fencer.is_none() {
+        if me.views.roster().state(ward) == Some(State::Void)
+            && case.voiding.is_none()
+            && case.has_fencer.is_none()
+        {
             let has_fencer = case.has_fencer.insert(Rc::default()).clone();
             me.spawn(Rc::clone(me), async move |me| {
                 if let Ok(control) = me.control(ward.slot, Reading::Hint).await {

@@ -242,6 +242,28 @@ fn a_new_guardian_does_not_wait_again_for_a_node_whose_fence_has_begun() {
 }
 
 #[test]
+fn but_the_first_guardian_does_not_spoil_a_slow_fence_by_order() {
+    simulate(8, async || {
+        let farm = Farm::start(4, 2).await;
+        farm.disk.set_faults(Faults { refuses_resets: true, ..Faults::default() });
+        let (victim, tool, other) =
+            (farm.node(0).me(), Host::new("tool", [10, 9, 9, 9].into()), farm.clone());
+        farm.host(0).pause();
+        let _order = tool.spawn(async move {
+            allmend_cluster::fence_by_order(&other.connect().await, &other.superblock, "n0").await
+        });
+        while farm.control(victim.slot).tenant.unwrap().fencers == Fencers::None {
+            sleep(std::time::Duration::from_micros(10)).await;
+        }
+        tool.pause();
+        sleep(ms(2500)).await;
+        tool.resume();
+        let took = until("it is gone", || farm.all_see(victim, None)).await;
+        assert!(took < ms(3000), "it took {took:?}");
+    });
+}
+
+#[test]
 fn a_write_on_the_wire_does_not_land_after_the_replay_though_the_fencer_dies_and_the_reservation_goes() {
     simulate(8, async || {
         let farm = Farm::format_array(8, pick(&[1, 2])).await;
