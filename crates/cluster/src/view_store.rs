@@ -20,6 +20,8 @@ use crate::slots::{Reading, read_decoded};
 use crate::{Error, READ_PATIENCE, Result, Stretch, View, read_sectors};
 
 const BACKOFF_MAX: Duration = Duration::from_millis(200);
+/// An edit that is still wanted is tried again far sooner. So a failure after this long belongs to another fault.
+const SPELL_GAP: Duration = Duration::from_secs(3);
 
 /// Whom to tell of a view that this node wrote. The rest find it at their next heartbeat.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -61,8 +63,8 @@ pub(crate) struct ViewStore {
     pub patience: Cell<Duration>,
     /// Whether the disk failed the last try at the pages. Until one succeeds, each poll is another.
     pages_failed: Cell<bool>,
-    /// For how long the disk has failed every write of the next view.
-    failed_writes: RefCell<Option<Patience>>,
+    /// For how long the disk has failed every write of the next view, and when it failed the last.
+    failed_writes: RefCell<Option<(Patience, Instant)>>,
     /// Set once that has lasted too long.
     pub is_unwritable: Cell<bool>,
 }
@@ -205,6 +207,7 @@ impl ViewStore {
     /// Like [`Self::edit`], but gives `None` after losing the race `attempts` times.
     pub async fn try_edit(&self, mut attempts: u32, change: impl Fn(&mut Roster)) -> Result<Option<bool>> {
         let _editing = self.editing.lock().await;
+        let began = now();
         let (mut changed, mut has_failed, mut backoff) = (false, false, Duration::ZERO);
         loop {
             let base = self.roster();
@@ -219,9 +222,7 @@ impl ViewStore {
                     self.refresh_with_pages().await.map(|()| false)?
                 }
                 Err(error @ Error::Disk(DiskError::Medium(_))) => {
-                    let mut failed = self.failed_writes.borrow_mut();
-                    self.is_unwritable
-                        .set(failed.get_or_insert_with(|| Patience::new(MEMBER_PATIENCE)).is_spent());
+                    self.note_failed_write(began);
                     return Err(error);
                 }
                 written => written?,
@@ -241,6 +242,14 @@ impl ViewStore {
             backoff = (backoff * 2).clamp(Duration::from_millis(2), BACKOFF_MAX);
             self.refresh().await?;
         }
+    }
+
+    /// Counts the failure of an edit that `began` then.
+    fn note_failed_write(&self, began: Instant) {
+        let spell = self.failed_writes.take().filter(|(_, last)| began < *last + SPELL_GAP);
+        let mut patience = spell.map_or_else(|| Patience::new(MEMBER_PATIENCE), |(patience, _)| patience);
+        self.is_unwritable.set(patience.is_spent());
+        self.failed_writes.replace(Some((patience, now())));
     }
 
     /// Writes the view after `base`, as close to `wanted` as fits. False if another was first.

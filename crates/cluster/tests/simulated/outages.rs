@@ -318,3 +318,28 @@ fn a_node_whose_control_sector_cannot_be_written_is_recovered() {
         assert!(is_replayed, "it is not replayed");
     });
 }
+
+#[test]
+fn short_spells_in_which_the_view_cannot_be_written_do_not_add_up() {
+    simulate(4, async || {
+        let farm = Farm::start(3, 2).await;
+        let (offset, paused) = (farm.superblock.view_offset(0), farm.host(1));
+        let head = farm.disk.peek(offset, 512);
+        for _ in 0..8 {
+            let bad_ranges = vec![BadRange { offset, bytes: 512, reads: false, writes: true }];
+            farm.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+            paused.pause();
+            for step in 0..1000 {
+                if step == 600 {
+                    paused.resume();
+                }
+                // A write that fails may land, and these must not.
+                farm.disk.poke(offset, &head);
+                sleep(ms(1)).await;
+            }
+            farm.disk.set_faults(Faults::default());
+            sleep(ms(16_000)).await;
+            assert_eq!(farm.node(0).why_stopped(), None);
+        }
+    });
+}
