@@ -182,6 +182,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A read from another volume into a shared mapping was lost](bug-a-read-from-another-volume-was-lost.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
+- [A repair fenced nodes that had just mounted](bug-a-repair-fenced-nodes-that-had-just-mounted.md)
 - [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)

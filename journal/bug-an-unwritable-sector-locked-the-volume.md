@@ -15,15 +15,20 @@ The spares do not cover these sectors, and a repair moved only those that it cou
 ## Fix
 
 - A repair does without the copy, and lists that as what remains.
-- A repair swaps each sector of the view, each control sector and each keepers' record for itself. Those that the disk will not write get stand-ins, with their contents.
-- A moved control sector goes on saying "not fenced" in its old place, to a node that was paused. So the repair sets that node's heartbeat back, which [stops it](bug-a-disk-was-put-back-under-a-live-node.md). So does a later tenant's heartbeat.
+- A repair swaps each sector of the view and each keepers' record for itself. Those that the disk will not write get stand-ins, with their contents.
 - A mount passes over a free slot that it cannot claim.
 - A node that has failed for 45 s to write the view stops and names the repair, as it does if it cannot read it.
 
 ## Test
 
-`crates/fsck/tests/damage/write_errors.rs`. In `crates/cluster/tests/simulated`: `nor_if_its_control_sector_cannot_take_the_repairs_note`, `so_is_a_free_slot_whose_control_sector_cannot_be_written` and
+`crates/fsck/tests/damage/write_errors.rs`. In `crates/cluster/tests/simulated`: `so_is_a_free_slot_whose_control_sector_cannot_be_written` and
 `a_node_that_has_long_been_unable_to_write_the_view_stops_and_names_the_cure`.
+
+## Short faults added up
+
+Found by an independent tester who was trying to break this fix. Four faults of 1 s, with 16 s of sound disk between them, stopped a healthy node.
+The count towards 45 s was cleared only by a new view, and an edit that is no longer wanted makes none. Now a failure that comes over 3 s after the last begins a new count.
+The test is `short_spells_in_which_the_view_cannot_be_written_do_not_add_up`.
 
 ## Cost
 
@@ -33,3 +38,14 @@ A repair writes each of those sectors once.
 
 Like an unreadable one, such a sector is moved only while nobody has the volume mounted: every node would have to agree on its new place, and the view is how they agree.
 Until then, what a dead node held stays locked. Moving one under mounted nodes has not been tried. `a_node_whose_control_sector_cannot_be_written_is_recovered` is expected to fail.
+
+### Moving a control sector that still reads was tried, and undone
+
+In its old place the sector says "not fenced" for ever, so the repair also set the node's heartbeat back, which [stops it](bug-a-disk-was-put-back-under-a-live-node.md).
+The same tester showed that this lost confirmed data. A paused node that was short of a path woke, registered again and overwrote synced files, if its heartbeat sector was bad too, or if it ran an earlier release, which does not look there.
+A node could check the superblock for a move, but those of earlier releases would not. A locked volume is the lesser harm, so the repair fails again, and replays nothing of that node.
+
+A paused `fsck` goes by the view's head in the same way (found by the author, in reading). So a head that reads and gives the volume to a tool is not moved either.
+
+`but_it_replays_no_node_whose_control_sector_shows_no_fence` and `nor_does_it_move_a_head_that_gives_the_volume_to_another_tool` guard this.
+`a_repair_gets_back_a_volume_whose_dead_nodes_control_sector_cannot_be_written` is expected to fail.

@@ -41,7 +41,9 @@ impl Exclusive {
 
     /// Like [`Self::take`], but a damaged view or control sector is rebuilt rather than an error.
     pub async fn take_and_mend(disk: &Disk, superblock: &Superblock) -> Result<Self> {
-        Mending::begin(disk, superblock).await?.finish(superblock).await
+        let mut mending = Mending::begin(disk, superblock).await?;
+        mending.fence(superblock).await?;
+        mending.finish(superblock).await
     }
 
     /// Takes the volume under `key`, which is registered already.

@@ -2,15 +2,18 @@
 //!
 //! Either says enough to rebuild the other: a slot's generation, and whether it has a journal to replay.
 //! While one is damaged nobody can be kept out in the usual way, so every registered key is fenced first.
-//! One that reads and cannot be written is treated alike, and is rebuilt from itself.
+//! A view that reads and cannot be written is treated alike, and is rebuilt from itself.
+//!
+//! A sector in which somebody looks for his own fence is never moved while it reads. He may only be paused, and in its
+//! old place it would tell him for ever that he may register again.
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::UNIX_EPOCH;
 
 use allmend_device::{Disk, Swap};
 use allmend_env::wall_clock;
-use allmend_format::slot::{Control, Fencers, Heartbeat, ReservationKey, Tenant};
-use allmend_format::view::{Entry, Roster, State};
+use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
+use allmend_format::view::{Entry, Head, Roster, State};
 use allmend_format::{InSector, Protocols, SECTOR_BYTES, Sector, Slot, Superblock};
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -35,58 +38,75 @@ pub enum Mended {
 pub struct Mending {
     disk: Disk,
     key: ReservationKey,
-    /// What the disk holds, if any of that is damaged. Everybody else is fenced then.
+    /// What the disk holds, if any of that is damaged.
     damaged: Option<Examined>,
-    /// Those of the sectors that can be read and not written, and where they are.
-    unwritable: Vec<(Mended, u64)>,
+    /// Where those of the view's sectors are that can be read and not written, and may be moved.
+    unwritable: Vec<u64>,
+    /// The control sectors from before nobody was last found alive. Every mount changes one.
+    tenancies: Bytes,
 }
 
 /// The view and the control sectors. Each is `None` if it is damaged.
 type Examined = (Option<Roster>, Vec<(Slot, Option<Control>)>);
 
 impl Mending {
-    /// Registers `disk` and looks for damage. If there is any it fences everybody, but rebuilds nothing yet.
+    /// Registers `disk` and looks for damage. If there is any, it fails if a node lives. It changes nothing.
     pub async fn begin(disk: &Disk, superblock: &Superblock) -> Result<Self> {
-        let mut mending = Self {
-            disk: disk.clone(),
-            key: register_among_the_dead(disk, superblock, Timing::default()).await?,
-            damaged: None,
-            unwritable: Vec::new(),
-        };
-        let refusal = async {
+        let key = register_among_the_dead(disk, superblock, Timing::default()).await?;
+        let mut mending =
+            Self { disk: disk.clone(), key, damaged: None, unwritable: Vec::new(), tenancies: Bytes::new() };
+        let look = async {
             let (roster, controls) = examine(disk, superblock).await?;
-            mending.unwritable = unwritable_places(disk, superblock).await?;
-            let is_damaged = !mending.unwritable.is_empty()
+            mending.unwritable = unwritable_in_view(disk, superblock).await?;
+            if !mending.unwritable.is_empty()
                 || roster.is_none()
-                || controls.iter().any(|(_, control)| control.is_none());
-            if is_damaged {
-                refuse_if_anybody_lives(disk, superblock, Some(superblock)).await?;
+                || controls.iter().any(|(_, control)| control.is_none())
+            {
+                mending.damaged = Some((roster, controls));
+                mending.refuse_if_mounted(superblock).await?;
             }
-            Ok(is_damaged)
+            Ok(())
         };
-        match refusal.await {
-            Err(error) => return Err(withdraw(disk, error).await),
-            Ok(false) => return Ok(mending),
-            Ok(true) => {}
+        match look.await {
+            Err(error) => Err(withdraw(disk, error).await),
+            Ok(()) => Ok(mending),
         }
-        // From here on this key is the sentinel, and must stay whatever fails.
-        mkfs::reserve(disk).await?;
-        note_fences(disk, superblock).await?;
-        fence_all_but(disk, &[mending.key]).await?;
-        mending.damaged = Some(examine(disk, superblock).await?);
-        Ok(mending)
+    }
+
+    /// Fails if a node lives. It is quick if none has come since the last call.
+    pub async fn refuse_if_mounted(&mut self, superblock: &Superblock) -> Result<()> {
+        let offsets = Vec::from_iter(superblock.possible_slots().map(|slot| superblock.control_offset(slot)));
+        let tenancies = read_sectors(&self.disk, &offsets, Default::default()).await?.bytes;
+        if tenancies != self.tenancies {
+            refuse_if_anybody_lives(&self.disk, superblock, Some(superblock)).await?;
+            self.tenancies = tenancies;
+        }
+        Ok(())
+    }
+
+    /// If there is damage, fences everybody and looks again. It rebuilds nothing yet.
+    pub async fn fence(&mut self, superblock: &Superblock) -> Result<()> {
+        if self.damaged.is_some() {
+            // From here on this key is the sentinel, and must stay whatever fails.
+            mkfs::reserve(&self.disk).await?;
+            note_fences(&self.disk, superblock).await?;
+            fence_all_but(&self.disk, &[self.key]).await?;
+            self.damaged = Some(examine(&self.disk, superblock).await?);
+        }
+        Ok(())
     }
 
     /// What [`Self::finish`] will rebuild.
     pub fn plan(&self) -> Vec<Mended> {
         let Some((roster, controls)) = &self.damaged else { return Vec::new() };
-        let controls = controls.iter().map(|(slot, control)| (Mended::Control(*slot), control.is_none()));
-        let is_unwritable = |mended| self.unwritable.iter().any(|(it, _)| *it == mended);
-        let all = controls.chain([(Mended::View, roster.is_none())]);
-        all.filter(|(it, is_damaged)| *is_damaged || is_unwritable(*it)).map(|(it, _)| it).collect()
+        let controls = controls.iter().filter(|(_, control)| control.is_none());
+        controls
+            .map(|(slot, _)| Mended::Control(*slot))
+            .chain((roster.is_none() || !self.unwritable.is_empty()).then_some(Mended::View))
+            .collect()
     }
 
-    /// Where those of the sectors to be rebuilt are that the disk cannot read, or cannot write.
+    /// Where those of the sectors to be rebuilt are that must be moved unless a write cures them.
     pub async fn bad_sectors(&self, superblock: &Superblock) -> Result<Vec<u64>> {
         let places = |mended| match mended {
             Mended::Control(slot) => vec![superblock.control_offset(slot)],
@@ -94,12 +114,11 @@ impl Mending {
         };
         let offsets = Vec::from_iter(self.plan().into_iter().flat_map(places));
         let unreadable = read_sectors(&self.disk, &offsets, Default::default()).await?.unreadable;
-        let is_bad =
-            |offset: &u64| unreadable.contains(offset) || self.unwritable.iter().any(|(_, it)| it == offset);
+        let is_bad = |offset: &u64| unreadable.contains(offset) || self.unwritable.contains(offset);
         Ok(offsets.into_iter().filter(is_bad).collect())
     }
 
-    /// Rebuilds that, where `superblock` now has it, and takes the volume.
+    /// Rebuilds that, where `superblock` now has it, and takes the volume. It comes after [`Self::fence`].
     pub async fn finish(self, superblock: &Superblock) -> Result<Exclusive> {
         let mended = self.plan();
         if let Some(examined) = self.damaged {
@@ -125,15 +144,16 @@ pub async fn unwritable_sectors(disk: &Disk, offsets: &[u64]) -> Result<Vec<u64>
     Ok(try_join_all(probes).await?.into_iter().flatten().collect())
 }
 
-async fn unwritable_places(disk: &Disk, superblock: &Superblock) -> Result<Vec<(Mended, u64)>> {
-    let view = view_store::offsets(superblock).into_iter().map(|offset| (Mended::View, offset));
-    let controls =
-        superblock.possible_slots().map(|slot| (Mended::Control(slot), superblock.control_offset(slot)));
-    let mut places = Vec::from_iter(view.chain(controls));
-    let unwritable =
-        unwritable_sectors(disk, &Vec::from_iter(places.iter().map(|(_, offset)| *offset))).await?;
-    places.retain(|(_, offset)| unwritable.contains(offset));
-    Ok(places)
+/// The view's sectors that cannot be written. A head that gives the volume to a tool is left out: that tool goes by it.
+async fn unwritable_in_view(disk: &Disk, superblock: &Superblock) -> Result<Vec<u64>> {
+    let mut unwritable = unwritable_sectors(disk, &view_store::offsets(superblock)).await?;
+    let offset = superblock.view_offset(0);
+    if unwritable.contains(&offset) {
+        let sector = disk.read(offset, SECTOR_BYTES).await?;
+        let head = sector.first_chunk().and_then(|it| Head::decode(it, superblock.volume, 0));
+        unwritable.retain(|it| *it != offset || head.as_ref().is_none_or(|head| head.exclusive.is_none()));
+    }
+    Ok(unwritable)
 }
 
 /// Leaves a fencer's note in each slot that is taken. A tenant that lost its key and found none might register again.
@@ -146,33 +166,15 @@ async fn note_fences(disk: &Disk, superblock: &Superblock) -> Result<()> {
             let old = control.encode(superblock.volume, slot.0);
             let Some(tenant) = control.tenant.as_mut().filter(is_unnoted) else { continue };
             tenant.fencers = Fencers::Several;
-            let key = tenant.key;
             let new = control.encode(superblock.volume, slot.0);
             match disk.compare_and_write(superblock.control_offset(slot), &old, &new).await {
-                Err(allmend_device::Error::Medium(_)) => {
-                    take_back_heartbeat(disk, superblock, slot, key).await?
-                }
+                // Then `rebuild` must write that sector, or nothing is replayed.
+                Err(allmend_device::Error::Medium(_)) => {}
                 swap => is_done &= swap? == Swap::Done,
             }
         }
     }
     Ok(())
-}
-
-/// Stops a tenant whose control sector will show no fence for ever, by its other witness.
-async fn take_back_heartbeat(
-    disk: &Disk,
-    superblock: &Superblock,
-    slot: Slot,
-    key: ReservationKey,
-) -> Result<()> {
-    let first = Heartbeat { key, count: 0, reach: None, is_marked: false, view: 0, note: Vec::new() };
-    let sector = first.encode(superblock.volume, slot.0);
-    match disk.write(superblock.heartbeat_offset(slot), Bytes::copy_from_slice(&sector)).await {
-        // A bad sector must not keep a repair from beginning.
-        Err(allmend_device::Error::Medium(_)) => Ok(()),
-        written => Ok(written?),
-    }
 }
 
 /// Writes every control sector, and a view in which `key` is the sentinel.

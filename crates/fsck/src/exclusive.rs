@@ -13,16 +13,17 @@ pub(crate) async fn take(
 ) -> Result<Option<Exclusive>> {
     let (disk, superblock) = (&volume.disk.raw().clone(), &volume.superblock.clone());
     if options.repair {
-        let mending = Mending::begin(disk, superblock).await?;
-        for mended in mending.plan() {
-            let (subject, detail) = match mended {
-                Mended::Control(slot) => (Subject::Slot(slot), "its control sector had to be rebuilt"),
-                Mended::View => (Subject::Volume, "the list of members had to be rebuilt"),
-            };
-            findings.note(Problem::Slot, subject, detail);
-        }
-        if !mending.plan().is_empty() {
-            // A slot may be left free whose journal is open, and a mount would overwrite that.
+        let mut mending = Mending::begin(disk, superblock).await?;
+        let planned = mending.plan();
+        if !planned.is_empty() {
+            planned.iter().for_each(|mended| note(findings, *mended));
+            if let Err(error) = keep_mounts_out(volume, options, findings, &mut mending).await {
+                disk.unregister().await?;
+                return Err(error);
+            }
+            mending.fence(superblock).await?;
+            mending.plan().into_iter().filter(|it| !planned.contains(it)).for_each(|it| note(findings, it));
+            // A write of the superblock that a node had in flight may have landed on the mark.
             superblock::check_unchanged(disk, &volume.unreadable, superblock).await?;
             mark::before_changing(volume, options, findings).await?;
             moving::blank(volume, &mending.bad_sectors(superblock).await?).await?;
@@ -63,4 +64,34 @@ pub(crate) async fn take(
         }
         exclusive => Ok(Some(exclusive?)),
     }
+}
+
+fn note(findings: &mut Findings, mended: Mended) {
+    let (subject, detail) = match mended {
+        Mended::Control(slot) => (Subject::Slot(slot), "its control sector had to be rebuilt"),
+        Mended::View => (Subject::Volume, "the list of members had to be rebuilt"),
+    };
+    findings.note(Problem::Slot, subject, detail);
+}
+
+/// Sets the repair's mark, unless a node has mounted meanwhile. A mount claims its slot and then looks for the mark,
+/// and this does the reverse, so one of the two sees the other.
+async fn keep_mounts_out(
+    volume: &Volume,
+    options: &Options,
+    findings: &mut Findings,
+    mending: &mut Mending,
+) -> Result<()> {
+    let (disk, superblock) = (volume.disk.raw(), &volume.superblock);
+    // This can take any time, so it comes before the last look at the superblock.
+    mark::announce(volume, options, findings)?;
+    mending.refuse_if_mounted(superblock).await?;
+    let was_marked = superblock::check_unchanged(disk, &volume.unreadable, superblock).await?;
+    mark::set(volume).await?;
+    let refusal = mending.refuse_if_mounted(superblock).await;
+    if refusal.is_err() && !was_marked {
+        superblock::check_unchanged(disk, &volume.unreadable, superblock).await?;
+        mark::clear(volume).await?;
+    }
+    Ok(refusal?)
 }

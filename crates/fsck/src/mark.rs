@@ -11,11 +11,17 @@ use crate::{Findings, Options, Result};
 
 /// Call it before each kind of change. It fails if the change could discard what is merely unreadable.
 pub(crate) async fn before_changing(volume: &Volume, options: &Options, found: &mut Findings) -> Result<()> {
+    announce(volume, options, found)?;
+    set(volume).await
+}
+
+/// The same, short of the mark.
+pub(crate) fn announce(volume: &Volume, options: &Options, found: &mut Findings) -> Result<()> {
     volume.unreadable.check()?;
     if let Some(announce) = &options.announce {
         found.announce(&**announce);
     }
-    set(volume).await
+    Ok(())
 }
 
 /// Keeps nodes from mounting.

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use allmend_cluster::{Exclusive, Mending, fence_by_order, format_disk};
 use allmend_disk::ControllerState::{Hung, Optimized, Standby};
-use allmend_disk::{BadRange, Faults};
+use allmend_disk::Faults;
 use allmend_env::sim::{Fault, Host};
 use allmend_env::{random, sleep};
 use allmend_format::slot::{Heartbeat, ReservationKey};
@@ -186,27 +186,26 @@ fn nor_under_a_repair_that_is_about_to_rebuild_the_view() {
     simulate(8, async || {
         let (farm, zombie) = one_paused_node_that_is_short_of_a_path(1).await;
         farm.disk.poke(farm.superblock.view_area().start, b"rot");
-        let _mending = Mending::begin(&farm.connect().await, &farm.superblock).await.unwrap();
+        let mut mending = Mending::begin(&farm.connect().await, &farm.superblock).await.unwrap();
+        mending.fence(&farm.superblock).await.unwrap();
         wake_and_write(&farm, farm.host(zombie), farm.node(zombie).disk(), async {}).await;
     });
 }
 
-/// The repair moves that sector, and the node goes on reading it in its old place.
+/// A repair moves a control sector that cannot be read, and the old one may come back.
 #[test]
-fn nor_if_its_control_sector_cannot_take_the_repairs_note() {
+fn nor_if_only_the_heartbeat_of_its_slots_next_tenant_shows_its_fence() {
     simulate(8, async || {
         let (farm, zombie) = one_paused_node_that_is_short_of_a_path(1).await;
         let (volume, slot) = (&farm.superblock, farm.node(zombie).me().slot);
         let (offset, heartbeat) = (volume.control_offset(slot), volume.heartbeat_offset(slot));
-        let bad_ranges = vec![BadRange { offset, bytes: 512, reads: false, writes: true }];
-        farm.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
-        let _mending = Mending::begin(&farm.connect().await, volume).await.unwrap();
-        if pick(&[false, true]) {
-            let sector = farm.disk.peek(heartbeat, SECTOR_BYTES).try_into().unwrap();
-            let last = Heartbeat::decode(&sector, volume.volume, slot.0).unwrap();
-            let of_next_tenant = Heartbeat { key: ReservationKey(7), count: 1 << 20, ..last };
-            farm.disk.poke(heartbeat, &of_next_tenant.encode(volume.volume, slot.0));
-        }
+        let unfenced = farm.disk.peek(offset, SECTOR_BYTES);
+        order_the_fence(&farm).await;
+        farm.disk.poke(offset, &unfenced);
+        let sector = farm.disk.peek(heartbeat, SECTOR_BYTES).try_into().unwrap();
+        let last = Heartbeat::decode(&sector, volume.volume, slot.0).unwrap();
+        let of_next_tenant = Heartbeat { key: ReservationKey(7), count: 1 << 20, ..last };
+        farm.disk.poke(heartbeat, &of_next_tenant.encode(volume.volume, slot.0));
         wake_and_write(&farm, farm.host(zombie), farm.node(zombie).disk(), async {}).await;
     });
 }

@@ -1,5 +1,16 @@
 //! Sectors that the disk will not write, and that no spare covers.
 
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::sim::Host;
+use allmend_env::sleep;
+use allmend_format::InSector;
+use allmend_format::slot::ReservationKey;
+use allmend_format::view::Head;
+use allmend_fsck::{Finding, Options};
+
 use crate::*;
 
 #[test]
@@ -22,15 +33,10 @@ fn a_repair_that_cannot_restore_the_superblocks_copy_says_so_and_lets_nodes_moun
 
 #[test]
 fn a_repair_moves_a_coordinating_sector_that_reads_and_cannot_be_written() {
-    for place in 0..4 {
+    for place in 0..3 {
         Specimen::with(Image::crashed(), 0, async |specimen| {
-            let (superblock, slot) = (specimen.superblock(), slots::open_journal(specimen).0);
-            let places = [
-                superblock.view_offset(0),
-                superblock.view_offset(1),
-                superblock.control_offset(slot),
-                superblock.keepers_offset(0),
-            ];
+            let superblock = specimen.superblock();
+            let places = [superblock.view_offset(0), superblock.view_offset(1), superblock.keepers_offset(0)];
             specimen.fail_sector(places[place], Failing::Writes);
             let report = specimen.repair().await.unwrap();
             assert!(report.is_sound() && kinds(&report) == [Problem::Slot], "{report}");
@@ -38,4 +44,68 @@ fn a_repair_moves_a_coordinating_sector_that_reads_and_cannot_be_written() {
             assert!(specimen.repair().await.unwrap().is_clean());
         });
     }
+}
+
+/// Repairs a crashed volume whose sector at `offset` takes no writes, and says whether that went through.
+async fn is_repaired_without(specimen: &Specimen, offset: u64) -> bool {
+    specimen.fail_sector(offset, Failing::Writes);
+    specimen.repair().await.is_ok_and(|report| report.is_sound())
+}
+
+/// The node may only be paused. It would go on reading the old sector, and take itself for unfenced.
+#[test]
+fn but_it_replays_no_node_whose_control_sector_shows_no_fence() {
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        let slot = slots::open_journal(specimen).0;
+        let journal = specimen.superblock().journal_head_offset(slot);
+        let before = specimen.disk.peek(journal, 512);
+        assert!(!is_repaired_without(specimen, specimen.superblock().control_offset(slot)).await);
+        assert!(specimen.disk.peek(journal, 512) == before);
+    });
+}
+
+/// That one may only be paused too, and goes by the head.
+#[test]
+fn nor_does_it_move_a_head_that_gives_the_volume_to_another_tool() {
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        let (offset, volume) = (specimen.superblock().view_offset(0), specimen.superblock().volume);
+        let head = Head::decode(&specimen.disk.peek(offset, 512).try_into().unwrap(), volume, 0).unwrap();
+        specimen.disk.poke(offset, &Head { exclusive: Some(ReservationKey(7)), ..head }.encode(volume, 0));
+        assert!(!is_repaired_without(specimen, offset).await);
+    });
+}
+
+#[test]
+fn a_repair_gets_back_a_volume_whose_dead_nodes_control_sector_cannot_be_written() {
+    allmend_env::known_bug("bug-an-unwritable-sector-locked-the-volume", "the repair fails", || {
+        Specimen::with(Image::crashed(), 0, async |specimen| {
+            let offset = specimen.superblock().control_offset(slots::open_journal(specimen).0);
+            assert!(is_repaired_without(specimen, offset).await, "the repair fails");
+        });
+    });
+}
+
+/// The bad sector is a page of the view, which a mount does not write.
+#[test]
+fn a_repair_that_is_held_up_as_it_reports_leaves_a_new_mount_alone() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        specimen.fail_sector(specimen.superblock().view_offset(1), Failing::Writes);
+        let (host, is_held) = (Host::new("fsck", [10, 9, 0, 3].into()), Rc::new(Cell::new(false)));
+        let (other, held) = (specimen.clone(), is_held.clone());
+        let repair = host.spawn(async move {
+            let announce = Rc::new(move |_: &Finding| _ = (!held.replace(true)).then(|| host.pause()));
+            let options = Options { repair: true, announce: Some(announce), ..Options::default() };
+            allmend_fsck::check(&other.connect().await, options).await.map_err(|error| error.to_string())
+        });
+        while !is_held.get() {
+            sleep(Duration::from_millis(10)).await;
+        }
+        let fs = specimen.mount().await.unwrap();
+        host.resume();
+        let refusal = repair.await.expect_err("it has repaired a mounted volume");
+        assert!(refusal.contains("mounted"), "{refusal}");
+        assert_unchanged(&read_tree(&fs).await.unwrap());
+        fs.unmount().await.unwrap();
+        specimen.mount().await.expect("no mark is left");
+    });
 }
