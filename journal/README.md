@@ -202,6 +202,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [An open directory that had been removed said `ESTALE`](bug-a-removed-open-directory-said-estale.md)
 - [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
+- [A repair fenced nodes that had just mounted](bug-a-repair-fenced-nodes-that-had-just-mounted.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [After a restart on a full thin disk, every change hung for good](bug-a-restart-on-a-full-thin-disk-hung.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
