@@ -106,6 +106,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 ### Fixed in part
 
+- [A seek on a node that was leaving found an end at 2^62](bug-a-seek-found-the-hidden-end.md)
 - [`chown(-1, -1)` left a program's set-ID bits](bug-a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping was lost](bug-a-copy-into-a-mapping-was-lost.md)
 - [A crash took back space that had been set aside](bug-a-crash-took-back-space-set-aside.md)
@@ -206,7 +207,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [After a restart on a full thin disk, every change hung for good](bug-a-restart-on-a-full-thin-disk-hung.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
-- [A seek on a node that was leaving found an end at 2^62](bug-a-seek-found-the-hidden-end.md)
 - [A short pool forced a checkpoint, though the volume had room](bug-a-short-pool-forced-a-checkpoint.md)
 - [A node that was dead, paused, cut off or gone served old bytes](bug-a-silent-nodes-pages-stayed.md)
 - [A thread that slept in the middle of lowering a size erased a later store](bug-a-sleeping-truncator-erased-a-store.md)

@@ -13,9 +13,12 @@ An old reserve that lay there, and not at the very start, was of no use to the f
 
 A journal's first UNMAP begins right after the open commit (`unmap_up_to` in `journal/src/reserve.rs`). Transactions wait for it, as for any that they could meet.
 
+A second tester found that it still hung if the slot's ledger called its ring unmapped. That mark lasts until the ledger changes, and a node that only overwrites fills its ring without changing it.
+So a journal that seeks room no longer goes by the mark.
+
 ## Test
 
-`a_node_that_comes_back_to_a_full_disk_can_use_its_old_reserve_wherever_that_lies`, in `fs/tests/fs/thin_and_full.rs`.
+`a_node_that_comes_back_to_a_full_disk_can_use_its_old_reserve_wherever_that_lies` and `so_it_can_if_its_ring_was_once_marked_as_unmapped`, in `fs/tests/fs/thin_and_full.rs`.
 
 ## Cost
 

@@ -49,3 +49,6 @@ A paused `fsck` goes by the view's head in the same way (found by the author, in
 
 `but_it_replays_no_node_whose_control_sector_shows_no_fence` and `nor_does_it_move_a_head_that_gives_the_volume_to_another_tool` guard this.
 `a_repair_gets_back_a_volume_whose_dead_nodes_control_sector_cannot_be_written` is expected to fail.
+
+Another independent tester found that the undoing went too far: a *free* slot's unwritable sector then failed every repair of the view, and left the mark. The repair now goes on if it has nothing to change there
+(`a_free_slots_control_sector_that_cannot_be_written_does_not_stop_the_repair_of_the_view`).

@@ -190,6 +190,7 @@ async fn rebuild(
     let age = wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
     let mut roster = Roster::empty(superblock, key);
     for ((slot, control), entry) in controls.into_iter().zip(&mut roster.entries) {
+        let is_unchanged = control.as_ref().is_some_and(|control| control.tenant.is_none());
         let mut control = match (control, &old) {
             (Some(control), _) => control,
             (None, None) => {
@@ -207,7 +208,10 @@ async fn rebuild(
         }
         entry.generation = control.generation;
         let sector = control.encode(superblock.volume, slot.0);
-        disk.write(superblock.control_offset(slot), Bytes::copy_from_slice(&sector)).await?;
+        match disk.write(superblock.control_offset(slot), Bytes::copy_from_slice(&sector)).await {
+            Err(allmend_device::Error::Medium(_)) if is_unchanged => {}
+            written => written?,
+        }
     }
     roster.head.number = old.map_or(age.as_micros() as u64, |old| old.head.number + 1);
     roster.head.folded = roster.head.number;

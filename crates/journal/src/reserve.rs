@@ -57,6 +57,8 @@ pub(crate) struct Reserve {
     pub full_at: Option<Instant>,
     /// Set while the task that keeps the reserve has a command under way.
     pub is_tending: bool,
+    /// Whether room has ever been sought in it.
+    was_used: bool,
 }
 
 /// A part of the reserve that stands for file data which has been accepted and not written. Dropping it ends that.
@@ -302,8 +304,11 @@ impl Shared {
         let (start, end) = {
             let state = &mut *self.state.borrow_mut();
             let mut free = self.free_part(state);
-            // The reserve of the slot's last journal may lie anywhere, so the first command also takes what the next
-            // transaction could reach. That has to wait for it.
+            // The reserve of the slot's last journal may lie anywhere, even if the ledger said that nothing was mapped. So
+            // the first command also takes what the next transaction could reach. That has to wait for it.
+            if !std::mem::replace(&mut state.reserve.was_used, true) {
+                state.spent.mapped_from = 0;
+            }
             if state.spent.mapped_from == 0 {
                 free.start = state.open + state.batch.bytes_max() as u64;
             }

@@ -460,3 +460,39 @@ fn a_node_that_comes_back_to_a_full_disk_can_use_its_old_reserve_wherever_that_l
         });
     }
 }
+
+/// The mark that a slot's ring is unmapped lasts until its ledger changes, and overwrites do not change that.
+#[test]
+fn so_it_can_if_its_ring_was_once_marked_as_unmapped() {
+    for (seed, overwrites) in [(1, 30), (2, 70), (3, 100), (4, 200)] {
+        on_volume_with_slots(seed, 2, 64 << 30, async |rig| {
+            let mut nodes = [rig.mount().await, rig.mount().await];
+            nodes[0].run(async |fs| put(fs, fs.root(), "kept", &noise(0, MIB)).await.unwrap()).await;
+            let small =
+                nodes[0].run(async |fs| put(fs, fs.root(), "small", &noise(0, 3000)).await.unwrap()).await;
+            rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 24 * MIB);
+            fill(rig, &nodes[0]).await;
+            let overwrite = async move |fs: &Fs| {
+                let file = fs.open(small).await.unwrap().0;
+                for turn in 1..=overwrites {
+                    fs.write(&file, WriteAt::Offset(0), &noise(turn, 3000)).await.unwrap();
+                    fs.flush(&file).await.unwrap();
+                }
+            };
+            let restart = async {
+                for node in nodes.iter_mut().rev() {
+                    rig.kill(node);
+                    sleep(3 * SECOND / 2).await;
+                    *node = rig.mount().await;
+                    node.run(overwrite).await;
+                }
+                sleep(2 * SECOND).await;
+                nodes.iter().for_each(|node| rig.kill(node));
+                rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+                let (first, _second) = (rig.mount().await, rig.mount().await);
+                delete_and_go_on(&first).await;
+            };
+            timeout(60 * SECOND, restart).await.unwrap_or_else(|_| panic!("it hangs after {overwrites}"));
+        });
+    }
+}

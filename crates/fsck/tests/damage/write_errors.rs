@@ -109,3 +109,14 @@ fn a_repair_that_is_held_up_as_it_reports_leaves_a_new_mount_alone() {
         specimen.mount().await.expect("no mark is left");
     });
 }
+
+#[test]
+fn a_free_slots_control_sector_that_cannot_be_written_does_not_stop_the_repair_of_the_view() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let superblock = specimen.superblock();
+        let last = superblock.all_slots().last().unwrap();
+        specimen.disk.poke(superblock.view_offset(0), &[0xa5; 512]);
+        assert!(is_repaired_without(specimen, superblock.control_offset(last)).await);
+        specimen.mount().await.unwrap().unmount().await.unwrap();
+    });
+}
