@@ -89,6 +89,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 ### Open
 
+- [`process_vm_writev` into a shared mapping is lost](bug-a-copy-into-a-mapping-was-lost.md)
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
 - [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
@@ -107,7 +108,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 ### Fixed in part
 
 - [`chown(-1, -1)` left a program's set-ID bits](bug-a-chown-of-nothing-kept-the-set-id-bits.md)
-- [`process_vm_writev` into a shared mapping was lost](bug-a-copy-into-a-mapping-was-lost.md)
 - [A crash took back space that had been set aside](bug-a-crash-took-back-space-set-aside.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
 - [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)

@@ -1,6 +1,6 @@
-# `process_vm_writev` into a shared mapping was lost
+# `process_vm_writev` into a shared mapping is lost
 
-Open for a call that has needed no fill of its own when the pages go, and for a caller that the node may not trace.
+**Open.** A fix was undone, since it let any reader of a file stall other nodes and fail their `fsync`.
 
 ## How it showed
 
@@ -11,17 +11,19 @@ The call and `fsync` succeeded, and bytes were missing in 38 of 40 rounds.
 
 The kernel pins up to 1,024 pages, faulting each in, and then copies to them. A drop in between [ignores the pins](bug-read-into-a-mapping-was-lost.md), so the bytes go to pages that belong to no file.
 
-## Fix
-
-A fill names the thread that has faulted. The node looks whether that is in `process_vm_writev`, and if so a recall waits until it has left the call, and serves its fills meanwhile (`cache/pinners.rs`).
-So does a `read` on the same node, which drops pages too. A thread that is still running when its fill comes shows no call, and is given the benefit of the doubt for 0.1 s.
-
-The wait ends after 3 s, or one user could keep a file from every other node. A recall then records a loss, as for a page that found no space, so that `fsync` and `close` fail. A `read` on the same node
-does not, since it drops only the pages that it reads.
-
 ## What was tried
 
-To pin a page that is present sends no request, and no file in `/proc` says that a page is pinned: `kpagecount` counts mappings, and `nr_foll_pin_acquired` is one inexact sum for the machine.
+A fill names the thread that has faulted. In 25e80a2 the node looked whether that was in `process_vm_writev`. If so, a recall or a `read` on the same node waited until it had left the call.
+The wait ended after 3 s, and a recall then recorded a loss, so that `fsync` failed. An independent tester of that fix broke it in three ways:
+
+- A job that is stopped as its call returns still shows the call in `/proc`. Each read of the file then took 3 s, and `fsync` said `EIO` on every node with nothing lost.
+  A user who might only read the file could do that with a private mapping, if anybody on that node had it open for reading and writing.
+- Many short calls counted as one long one, since the recall served each new fill. Another node's read took 3 s, and the pages then went in the middle of a call after all.
+- A node that may not read a thread's kernel stack took a copy *out of* a mapping for one into it, with the same stall and `EIO`.
+
+That was worse than the loss of a rare call, so it was undone. Another attempt must wait only for the calls that were under way when the recall began, and only for those that can change the file.
+
+It would still be incomplete. To pin a page that is present sends no request, and no file in `/proc` says that a page is pinned: `kpagecount` counts mappings, and `nr_foll_pin_acquired` is one inexact sum for the machine.
 So a call that finds its pages present is not known to the node, nor one that begins between the last look and the drop.
 
 The node could write the call's bytes itself at its next fill, as it does for a read. But the last pages of a call are followed by no fill. And a read-ahead does not keep its thread waiting, so the
@@ -29,9 +31,4 @@ node's write could land on top of what the program has stored since. That was no
 
 ## Test
 
-`exactness::copies`. For the rest, `a_copy_that_finds_all_its_pages_present_is_kept` there.
-
-## Cost
-
-Each fill of a file that is open for reading and writing costs a look in `/proc`, and about a millisecond more if its thread is not waiting for it. A recall can wait 3 s for such a copy,
-and 0.1 s for a thread that was running at its fill.
+In `exactness::copies`, the three tests that ask for a copy to be kept are expected to fail. `a_reader_who_is_stopped_after_a_copy_fails_nobodys_sync` guards against the first of the bugs above.

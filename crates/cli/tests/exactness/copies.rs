@@ -2,7 +2,10 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
+use std::process::Command;
 use std::time::Duration;
+
+use rustix::process::Signal;
 
 use crate::common::{Farm, Mapping, wait_until};
 use crate::rig::{PAGE, beside, read_write};
@@ -39,17 +42,55 @@ fn read_during_a_copy(reader: usize, slowed: &str) -> (bool, bool) {
     outcome
 }
 
+/// The copy must be kept, unless it is so slow that it `may_fail`, and the sync then says so.
+fn expect_kept(reader: usize, slowed: &'static str, may_fail: bool) {
+    allmend_env::known_race("bug-a-copy-into-a-mapping-was-lost", "the copy was lost", move || {
+        let (has_synced, is_kept) = read_during_a_copy(reader, slowed);
+        assert!(if has_synced { is_kept } else { may_fail }, "the copy was lost");
+    });
+}
+
 #[test]
 fn a_copy_into_a_mapping_is_kept_though_the_file_is_read_meanwhile() {
     for reader in [1, 0] {
-        assert_eq!(read_during_a_copy(reader, "sleep:10"), (true, true), "with a reader on node {reader}");
+        expect_kept(reader, "sleep:10", false);
     }
 }
 
 #[test]
-fn a_copy_that_takes_too_long_holds_up_no_other_node_and_fails_its_sync() {
-    let (has_synced, is_kept) = read_during_a_copy(1, "sleep:400");
-    assert!(!has_synced && !is_kept, "synced: {has_synced}, kept: {is_kept}");
+fn a_slow_copy_is_kept_or_fails_its_sync() {
+    expect_kept(1, "sleep:400", true);
+}
+
+/// Copies a byte into a private mapping of a file that it has opened only for reading.
+const COPIER: &str = "
+import ctypes, mmap, os, sys
+mapping = mmap.mmap(os.open(sys.argv[1], os.O_RDONLY), 1, mmap.MAP_PRIVATE)
+to, source, one = ctypes.c_char.from_buffer(mapping), ctypes.c_char(1), ctypes.c_long(1)
+segment = lambda byte: (ctypes.c_size_t * 2)(ctypes.addressof(byte), 1)
+copy = ctypes.CDLL(None).process_vm_writev
+sys.exit(copy(os.getpid(), segment(source), one, segment(to), one, ctypes.c_long(0)) != 1)
+";
+
+/// A thread that is stopped as its call returns still shows that call in `/proc`.
+#[test]
+fn a_reader_who_is_stopped_after_a_copy_fails_nobodys_sync() {
+    let farm = Farm::new(2);
+    let (file, mapping) = map(&farm, PAGE);
+    let mut command = Command::new("python3");
+    command.args(["-c", COPIER]).arg(farm.path(0, "file"));
+    farm.node(0).set_failpoints("fuse.read.begin hold");
+    let copier = farm.start(command);
+    farm.node(0).wait_for_failpoint("fuse.read.begin");
+    copier.signal(Signal::STOP);
+    farm.node(0).clear_failpoints();
+    copier.wait_until_paused();
+    assert_eq!(fs::read(farm.path(1, "file")).unwrap(), [0; PAGE]);
+    file.sync_all().unwrap();
+    copier.resume();
+    assert!(copier.wait().success(), "{}", copier.log());
+    drop((mapping, file));
+    farm.finish();
 }
 
 #[test]

@@ -389,7 +389,7 @@ impl Cache {
             }
             failpoint("fuse.recall.before_pages").await;
         }
-        let (began, is_patient) = (now(), Cell::new(is_exclusive));
+        let began = now();
         let give_up = began + PUNCH_MAX;
         while !self.is_unmounted.get() {
             // A truncator may be waiting for a fill, which needs the exclusive lock if the file is mapped.
@@ -400,11 +400,9 @@ impl Cache {
                 file.pages().enter(Phase::Draining);
                 let punched = file.pages().until(|| !file.is_being_punched());
                 recall.serving(timeout(PUNCH_MAX, punched).map(drop)).await;
-            } else if is_patient.get() && file.any_inode(is_wanted) && file.pages().pinners.hold_up(began) {
+            } else if is_exclusive && file.any_inode(is_wanted) && file.pages().pinners.hold_up(began) {
                 file.pages().enter(Phase::Open);
-                recall
-                    .serving(Box::pin(self.outlast_pinners(file, began)).map(|it| is_patient.set(it)))
-                    .await;
+                recall.serving(Box::pin(file.pages().pinners.outlast(began))).await;
             } else if file.any_inode(is_wanted) {
                 file.pages().enter(Phase::Closed);
                 let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| is_wanted(inode)).collect();

@@ -14,7 +14,7 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_fs::{Error, WriteAt};
+use allmend_fs::WriteAt;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 
@@ -127,18 +127,6 @@ impl Adapter {
         }
         self.pins.answer(thread, 0);
         Ok(())
-    }
-
-    /// Fails the next `fsync` of a mapped file, whose pages are about to go in the middle of a `process_vm_writev`.
-    pub(crate) async fn record_lost_copy(&self, file: &File) {
-        tracing::warn!(
-            "another node cannot wait any longer for a `process_vm_writev` into inode {}",
-            file.id
-        );
-        if let Some((_, open)) = self.handles.mappers().iter().find(|(inode, _)| inode.file.id == file.id) {
-            // If it cannot have the lock, then neither can the `fsync`.
-            _ = self.fs.record_lost_stores(&open.handle, &Error::WritesLost).await;
-        }
     }
 
     /// Drops the pages, pinned or not, and writes past them.

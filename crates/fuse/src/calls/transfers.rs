@@ -39,7 +39,6 @@ impl Adapter {
         failpoint("fuse.read.direct").await;
         let changes = inode.file.changes_beside_stores.get();
         if inode.file.is_mapped() {
-            self.cache.outlast_copies(&inode.file).await;
             // `fuse_direct_io` has written back only the pages of its own inode, and that may be a while ago.
             self.cache.drop_pages(&inode.file, bytes.clone(), |_| true).await;
         }
@@ -63,10 +62,8 @@ impl Adapter {
         let expect_wanted = || if self.interrupts.is_abandoned(request) { Err(Errno::INTR) } else { Ok(()) };
         expect_wanted()?;
         let (fill, arrived) = (self.cache.begin_fill(inode, bytes.clone(), request.header.unique), now());
-        let mut note_again = None;
         if file.is_mapped() {
             self.cache.kernel.expect_dirty_pages().await;
-            note_again = Some(self.cache.note_filler(file, request.header.thread).await);
         }
         // A busy writer could move the size before each try, so this is kept throughout, and later tries keep out truncates.
         let mut turn = self.cache.turn_to_fill(inode).await;
@@ -108,7 +105,6 @@ impl Adapter {
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
             } else if !is_spoilt {
-                note_again.inspect(|note| note());
                 fill.finish();
                 return Ok(Reply::Data(data));
             } else if is_read_ahead {

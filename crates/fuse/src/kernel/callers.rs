@@ -19,12 +19,6 @@ use super::{Buffer, MappedPart};
 const SLEEP_POLLS_MAX: u32 = 50_000;
 const SLEEP_POLL: Duration = Duration::from_micros(100);
 
-/// The same for the sender of a fill, who need not wait for that.
-const FILL_POLLS_MAX: u32 = 8;
-
-/// `process_vm_writev` on i386. No other call has that number on x86-64.
-const COPY_ON_I386: libc::c_long = 348;
-
 /// A buffer may be a mapping of a file system that does not answer, and must not keep the node from leaving.
 const GATHER_MAX: Duration = Duration::from_secs(5);
 
@@ -42,7 +36,7 @@ pub(super) type Call = (libc::c_long, [u64; 6]);
 /// A ring also starts operations as its thread returns from any call, whose registers still show. That counts as
 /// `io_uring_enter`, and so does the work of a ring's polling thread.
 pub(super) fn registers(thread: u32) -> Option<Call> {
-    let line = call_line(thread, SLEEP_POLLS_MAX)?;
+    let line = call_line(thread)?;
     let call = parse_registers(&line).map(|(call, place)| dialects::translate(thread, call, place));
     let is_working_for_a_ring = match stack(thread) {
         Some(stack) => stack.contains("io_issue_sqe") && !stack.contains("io_wq_"),
@@ -58,8 +52,8 @@ fn moves_no_files_bytes(thread: u32, (number, [fd, ..]): Call) -> bool {
 }
 
 /// What `/proc` says of the call in which `thread` sleeps: nothing if it may not be looked at. `None` if it keeps running.
-fn call_line(thread: u32, polls: u32) -> Option<String> {
-    for _ in 0..polls {
+fn call_line(thread: u32) -> Option<String> {
+    for _ in 0..SLEEP_POLLS_MAX {
         let line = read(thread, "syscall").and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
         if line.trim() != "running" {
             return Some(line);
@@ -69,16 +63,6 @@ fn call_line(thread: u32, polls: u32) -> Option<String> {
     None
 }
 
-/// See [`Kernel::is_copying`](super::Kernel::is_copying). It reads no memory, since the thread may be in a fault.
-pub fn is_copying(thread: u32, must_be_pinning: bool) -> Option<bool> {
-    let number = parse_registers(&call_line(thread, FILL_POLLS_MAX)?).map(|((number, _), _)| number);
-    let is_in_call = number == Some(libc::SYS_process_vm_writev)
-        || cfg!(target_arch = "x86_64") && number == Some(COPY_ON_I386);
-    // A thread that has woken meanwhile shows no fault.
-    let reads_source = |stack: String| stack.contains("_fault") && !stack.contains("user_pages");
-    Some(is_in_call && !(must_be_pinning && stack(thread).is_some_and(reads_source)))
-}
-
 /// The kernel's functions in which `thread` sleeps. To read them takes `CAP_SYS_ADMIN` on the host.
 fn stack(thread: u32) -> Option<String> {
     String::from_utf8(read(thread, "stack")?).ok()
@@ -86,7 +70,7 @@ fn stack(thread: u32) -> Option<String> {
 
 /// Whether `thread` has no place in its program, as a worker of `io_uring` has none.
 pub(super) fn is_worker(thread: u32) -> bool {
-    call_line(thread, SLEEP_POLLS_MAX).is_some_and(|line| line.trim_end().ends_with(" 0x0"))
+    call_line(thread).is_some_and(|line| line.trim_end().ends_with(" 0x0"))
 }
 
 /// The call, and its place in the program.

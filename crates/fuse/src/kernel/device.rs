@@ -31,8 +31,8 @@ use super::procfs::{self, Procfs};
 use super::reply::Reply;
 use super::timeouts::Timeouts;
 use super::{
-    Buffer, Credentials, GRACE, Kernel, Place, Purpose, Rights, Sight, Walker, Write, WriteCall, callers,
-    purposes, walker, writers,
+    Buffer, Credentials, Kernel, Place, Purpose, Rights, Sight, Walker, Write, WriteCall, callers, purposes,
+    walker, writers,
 };
 
 /// The kernel refuses to read into a buffer that the largest write would not fit.
@@ -140,12 +140,6 @@ impl Kernel for Device {
     fn may_wait_for_page(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         let look = tokio::task::spawn_blocking(move || callers::may_wait_for_page(thread));
         look.map(|may| may.unwrap_or(true)).boxed_local()
-    }
-
-    fn is_copying(&self, thread: u32, must_be_pinning: bool) -> LocalBoxFuture<'static, Option<bool>> {
-        // The look waits for a process that is in `execve`, and that may be waiting for a fill.
-        let look = tokio::task::spawn_blocking(move || callers::is_copying(thread, must_be_pinning));
-        allmend_env::timeout(GRACE, look).map(|it| it.ok()?.ok()?).boxed_local()
     }
 
     fn write_call(&self, write: Write, needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {

@@ -84,12 +84,6 @@ pub trait Kernel {
         Box::pin(async { true })
     }
 
-    /// Whether `thread` sleeps in `process_vm_writev`. `None` if it does not sleep within a moment. If it `must_be_pinning`, a
-    /// wait for the bytes that it copies from does not count.
-    fn is_copying(&self, _thread: u32, _must_be_pinning: bool) -> LocalBoxFuture<'static, Option<bool>> {
-        Box::pin(async { Some(false) })
-    }
-
     /// The call that this request belongs to. To place an asynchronous one is costly, and is done only if it `needs_place`.
     fn write_call(&self, write: Write, _needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let place = if write.is_appender { Place::End } else { Place::Offset };
