@@ -17,6 +17,9 @@ The close cannot be made to wait, so each `write` and `fallocate` through a dire
 The node looks at the first of those after the open, and after each `FLUSH`. It counts as direct if it comes from a ring, and its program is not seen to have an ordinary descriptor that writes to the file. If the file has been
 opened for writing more than once, an entry that writes through a direct descriptor is enough. So a program that registers a descriptor with its ring and keeps it loses no speed. The close of that descriptor confirms its writes.
 
+An independent tester of that fix found that a local file with the same inode number passed for such a descriptor, since only other FUSE mounts were ruled out. Now a descriptor counts only if
+the thread's `mountinfo` shows its mount to be this one (`is_of_this_volume` in `kernel/writers.rs`).
+
 ## What was tried
 
 When a file is made, neither kind of descriptor exists yet, and the entry that would tell may be hidden or reused. To cover it, every open by a ring that makes or truncates a file would have to wait for a commit, and every
@@ -24,8 +27,9 @@ open by anybody for a look in `/proc`. That was not built. Nor can the node conf
 
 ## Test
 
-`exactness::rings::what_is_written_through_a_direct_descriptor_survives_its_node_after_close`, and the two tests after it. For the rest, `an_empty_file_survives_its_node_after_the_close_of_a_direct_descriptor` there.
+`exactness::rings::what_is_written_through_a_direct_descriptor_survives_its_node_after_close`, and the three tests after it. For the rest, `an_empty_file_survives_its_node_after_the_close_of_a_direct_descriptor` there.
 
 ## Cost
 
 The first write through each descriptor costs a look in `/proc`. Each write through a direct descriptor costs a commit.
+So does each write by a ring through a descriptor whose mount its program cannot see, as after a `chroot` or from another mount namespace.

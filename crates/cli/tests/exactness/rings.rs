@@ -7,7 +7,7 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::os::unix::ffi::OsStrExt;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
@@ -363,7 +363,11 @@ fn write_directly(ring: &Ring, bytes: &[u8]) {
 
 /// `save` leaves a direct descriptor of a file that has these `bytes`. That is closed, and the node is killed.
 fn expect_confirmed<T>(bytes: &[u8], save: impl FnOnce(&Ring, &Farm) -> T) {
-    let (farm, ring) = (Farm::new(2), Ring::new(0));
+    expect_confirmed_on(Farm::new(2), bytes, save);
+}
+
+fn expect_confirmed_on<T>(farm: Farm, bytes: &[u8], save: impl FnOnce(&Ring, &Farm) -> T) {
+    let ring = Ring::new(0);
     let _held = save(&ring, &farm);
     assert_eq!(ring.run(Entry { operation: CLOSE, slot: 1, ..Entry::default() }), 0);
     farm.node(0).kill();
@@ -421,6 +425,30 @@ fn it_does_so_too_if_the_program_writes_to_a_file_with_the_same_number_on_anothe
     });
     drop(others);
     elsewhere.finish();
+}
+
+/// A new `tmpfs` numbers its files in order, and a small volume has small numbers.
+#[test]
+fn it_does_so_too_if_the_program_writes_to_a_local_file_with_the_same_number() {
+    if is_left_to_another_process() {
+        return;
+    }
+    let farm = Farm::with(2, Setup { size: "1G", slots: 4, journal_size: "8M", ..Setup::default() });
+    expect_confirmed_on(farm, b"pixels", |ring, farm| {
+        let mut command = Command::new("unshare");
+        let script = r#"mount -t tmpfs local "$0" && cd "$0" && echo mounted && exec sleep 180"#;
+        command.args(["-rm", "sh", "-c", script]).arg(farm.dir());
+        let mounter = farm.start(command);
+        mounter.wait_for_log("mounted");
+        open_directly(ring, farm);
+        let (ino, local) =
+            (fs::metadata(farm.path(0, "frame")).unwrap().ino(), format!("/proc/{}/cwd", mounter.pid()));
+        let create = || File::options().write(true).custom_flags(libc::O_TMPFILE).open(&local).unwrap();
+        let twin = std::iter::repeat_with(create).find(|it| it.metadata().unwrap().ino() >= ino).unwrap();
+        assert_eq!(twin.metadata().unwrap().ino(), ino);
+        write_directly(ring, b"pixels");
+        twin
+    });
 }
 
 #[test]

@@ -148,17 +148,17 @@ pub fn uses_direct_descriptor(thread: u32, connection: u32, ino: u64, has_other_
             && descriptors.field(fd, "flags:").is_some_and(|it| it % 10 != 0)
             && descriptors
                 .field(fd, "mnt_id:")
-                .is_some_and(|mount| !is_of_another_volume(thread, mount, connection))
+                .is_some_and(|mount| is_of_this_volume(thread, mount, connection))
     };
     has_other_writers && named().any(|fd| fd.is_none()) || !named().flatten().chain(open).any(writes_to_it)
 }
 
-/// Whether the `mount` of `thread` is seen to be of FUSE, but not of this `connection`. Volumes have the same file numbers.
-fn is_of_another_volume(thread: u32, mount: u64, connection: u32) -> bool {
+/// Whether the `mount` of `thread` is seen to be of this `connection`. Any other file system can have the same file numbers.
+fn is_of_this_volume(thread: u32, mount: u64, connection: u32) -> bool {
     let mounts = std::fs::read(format!("/proc/{thread}/mountinfo")).unwrap_or_default();
     let (start, device) = (format!("{mount} "), format!("0:{connection}"));
-    let is_foreign = |line: &str| line.contains(" - fuse") && line.split(' ').nth(2) != Some(&device);
-    String::from_utf8_lossy(&mounts).lines().find(|line| line.starts_with(&start)).is_some_and(is_foreign)
+    let is_ours = |line: &str| line.split(' ').nth(2) == Some(&device);
+    String::from_utf8_lossy(&mounts).lines().find(|line| line.starts_with(&start)).is_some_and(is_ours)
 }
 
 /// See [`Kernel::asks_to_truncate`](super::Kernel::asks_to_truncate).
