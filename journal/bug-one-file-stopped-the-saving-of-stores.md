@@ -21,7 +21,8 @@ Only its first such stall counts. Each `syncfs` sends that file's pages too, and
 
 That is not enough: the new test failed one time in seven. A `close` that waits for such a write-back keeps its inode marked `I_SYNC`, and the kernel's flusher sleeps on that, so no `syncfs` sends anything.
 Dropping the other files' pages writes them back without the flusher, and passed the test. It was undone, since [a drop ignores pins](bug-read-into-a-mapping-was-lost.md):
-it could lose a read into a mapping that `msync` then confirms, on one node. The stores that it saved had been confirmed to nobody.
+it could lose a read into a mapping that `msync` then confirms, on one node. An independent tester of that fix showed the loss in 4 runs of 4, with an `O_DIRECT` read
+from a local disk while one block of another mapped file was slow. The stores that it saved had been confirmed to nobody.
 
 ## Test
 

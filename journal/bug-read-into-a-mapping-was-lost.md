@@ -6,6 +6,10 @@ Open for reads that do not reach the node, or whose caller it cannot look at.
 
 A node read into its mapping of a file and called `msync`, while another only read that file. The bytes were missing in 131 of 1,000 rounds.
 
+An independent tester of the fixes for rare calls showed that it takes no second node. A job read by `O_DIRECT` from a local disk into its mapping while the shared disk stalled for 0.6 or 1.5 s.
+`read`, `msync` and `fsync` succeeded, and up to 4.8 MB of the file were old, in 4 runs of 4, on e2fdc14 too. With no stall, all of 870 reads were whole. This is open.
+The likely cause, which has not been traced, is that the lease lapses, and the node then drops all its pages.
+
 ## Cause
 
 The kernel pins the buffer's pages, and copies the reply into them even if a recall has dropped them meanwhile.
@@ -33,7 +37,7 @@ An `O_DIRECT` read from another file system sends no request. A node that may no
 
 ## Test
 
-`exactness::mappings::a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_file`, and `an_asynchronous_read_into_a_mapping_is_kept…` there. For the rest, `tests/known-bugs/bytes/read_into_mapping.c`.
+`exactness::mappings::a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_file`, and `an_asynchronous_read_into_a_mapping_is_kept…` there. For the rest, `tests/known-bugs/bytes/read_into_mapping.c`, and `read_during_a_stall.py` beside it.
 
 ## Cost
 
