@@ -36,6 +36,10 @@ One rule, in `iscsi/src/registrar.rs`: **no path takes the plain key while a wri
 `cluster/tests/simulated/failovers.rs`: `a_fence_waits_for_a_write_that_its_victim_was_draining_when_the_array_lost_the_draining_key`, and the one after it. In both, without the fix, a write lands after the fence.
 `models/check-paths` has a counterexample for each, with `-DNO_KEEPING_MARK` and `-DNO_STOP_AT_NOTE`.
 
+Both cases under "What it rests on" are open. `a_fence_waits_for_a_draining_victims_write_though_the_array_gives_the_plain_key_back` shows the first, and is expected to fail. A reset at every fence would mend it, but would
+abort every node's commands at each death, and stop the farm for 3 minutes where resets are refused. That has not been tried.
+**The second has no test.** It needs a change of key to be held on a lost connection until one step of another path's drain, and no such scene has been built, nor a model with three paths.
+
 ## Cost
 
 None in the format. A node that dies or is fenced in such a drain now costs a reset, and its replay waits for the write. A drain that goes on after a new login waits for one more read, and cannot go on by a controller in standby.

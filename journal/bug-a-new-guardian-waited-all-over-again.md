@@ -15,10 +15,11 @@ A guardian reads the slot of a ward that an earlier one has voided, once. If a f
 ## Test
 
 `a_new_guardian_does_not_wait_again_for_a_node_whose_fence_has_begun`, in `crates/cluster/tests/simulated/failovers.rs`.
+`nor_does_a_later_guardian` shows the contest that is described below, and is expected to fail. The note does not say whether its writer lives, and no fix has been tried.
 
 ## Cost
 
-One read for each void node that changes its guardian. If that happens while `allmend fence` is held up for over 1 s in the midst of its fence, the two contest it, and the proof is a reset.
+One read for each void node that changes its guardian. If that happens while `allmend fence` is held up for over 1 s in the midst of its fence, the two contest it, and the proof is a reset. Where that is refused, the recovery takes 3 minutes.
 
 ## At first it spoilt the fence of a tool that lived
 

@@ -43,7 +43,7 @@ on the same path, or after another path p has *drained* it:
 Step 2 is a proof if each preemption was answered GOOD at its first attempt, no change of registration was in doubt, and p has had K since before the
 oldest write in doubt was sent. Otherwise a fencer may have taken the old path's registration first, and be waiting for the same write.
 With only one other path none of that matters: any GOOD has taken that path's registration, and [is a proof by itself](bug-one-reset-led-to-a-storm-of-them.md).
-If the reset is refused, a key that was gone already is forgiven too, provided that the node's slot then shows no fencer's note.
+If the reset is refused, a key that was gone already is forgiven too, provided that the node's slot then shows no fencer's note. The wait also ends once new logins have ended every write in doubt.
 
 After step 2 no fencer's preemption would wait for the write. So **K must not come back until the write has ended,** [not even on a new path, or for a node that knows itself fenced](bug-a-fence-missed-a-write-that-its-victim-was-draining.md).
 

@@ -129,6 +129,11 @@ impl SimDisk {
         self.target().drop_reservation();
     }
 
+    /// Changes a key behind its owner's back, as a controller might that goes back to an older copy of its own.
+    pub fn replace_key(&self, old: u64, new: u64) {
+        self.target().replace_key(old, new);
+    }
+
     /// Makes it larger, as an array's administrator would.
     pub fn enlarge(&self, capacity_bytes: u64) {
         self.0.store.enlarge(capacity_bytes);

@@ -183,6 +183,14 @@ impl Target {
         ports.nexuses.values().for_each(|nexus| nexus.set_access(Access::Write));
     }
 
+    /// Gives `new` to every port that has the key `old`, as no correct array would. Nobody is told.
+    #[cfg(feature = "sim")]
+    pub fn replace_key(&self, old: u64, new: u64) {
+        let mut ports = held(self.ports.lock());
+        let keys = Arc::make_mut(&mut ports.reservations).keys.values_mut();
+        keys.filter(|key| **key == old).for_each(|key| *key = new);
+    }
+
     /// Has a controller forget its registrations, and with them the commands that it holds. Nobody is told.
     pub fn lose_registrations(&self, controller: usize) -> io::Result<()> {
         let _changing = held(self.changing.lock());

@@ -170,10 +170,11 @@ impl Registrar {
         let must_go = |path: &Path| {
             let doubts = path.doubts.borrow();
             let is_wanted_gone = !doubts.commands.is_empty() || (is_leaving && path.may_be_registered());
-            // In standby a path cannot be vetted, and so cannot go on with its drain.
+            // In standby a path cannot be vetted, and so cannot go on with its drain. Its key must go even with nothing
+            // in doubt, since a fencer that found it would reset the unit.
             let is_stuck = path.is_draining() && !path.access.get().is_active();
-            let is_out = !path.is_up() || path.access.get() == Access::Unavailable || is_stuck;
-            is_wanted_gone && is_out && doubts.drain_at <= now()
+            let is_out = !path.is_up() || path.access.get() == Access::Unavailable;
+            (is_stuck || (is_wanted_gone && is_out)) && doubts.drain_at <= now()
         };
         let is_working =
             |path: &Path| path.is_up() && path.is_admitted() && path.access.get() != Access::Unavailable;
@@ -359,15 +360,18 @@ impl Registrar {
         if session.has_given_up() {
             return Err(Error::Fenced);
         }
-        if proof != Proof::Whole && others().any(|other| other.doubts.borrow().oldest.is_some()) {
+        let has_doubts = || others().any(|other| other.doubts.borrow().oldest.is_some());
+        if proof != Proof::Whole && has_doubts() {
             reached("a drain needed a reset");
             // A fencer leaves its note before it takes a key. With no note, it was the array that lost the
             // registration, and the path's commands with it.
             let was_lost =
                 async || proof == Proof::UnlessTakenByAnother && session.is_unfenced(path).await == Ok(true);
+            // A new login ends a path's writes too. But a node that has given up has only forgotten them.
+            let has_other_proof = async || was_lost().await || !(has_doubts() || session.has_given_up());
             tokio::select! {
                 biased;
-                reset = session.reset_unit(was_lost) => reset?,
+                reset = session.reset_unit(has_other_proof) => reset?,
                 error = self.keep_draining(path) => return Err(error),
             }
         }

@@ -264,6 +264,34 @@ fn but_the_first_guardian_does_not_spoil_a_slow_fence_by_order() {
 }
 
 #[test]
+fn nor_does_a_later_guardian() {
+    allmend_env::known_bug("bug-a-new-guardian-waited-all-over-again", "the fence was spoilt", || {
+        let is_spoilt = std::sync::Mutex::new(false);
+        simulate(8, async || {
+            let farm = Farm::start(4, 3).await;
+            farm.disk.set_faults(Faults { refuses_resets: true, ..Faults::default() });
+            let (victim, tool, other) =
+                (farm.node(0).me(), Host::new("tool", [10, 9, 9, 9].into()), farm.clone());
+            farm.host(0).pause();
+            let _order = tool
+                .spawn(async move { fence_by_order(&other.connect().await, &other.superblock, "n0").await });
+            while farm.control(victim.slot).tenant.unwrap().fencers == Fencers::None {
+                sleep(std::time::Duration::from_micros(10)).await;
+            }
+            tool.pause();
+            sleep(ms(1000)).await;
+            // With some seeds this is the guardian.
+            farm.latest(pick(&[1, 2])).begin_unmount();
+            sleep(ms(1500)).await;
+            tool.resume();
+            sleep(ms(30_000)).await;
+            *is_spoilt.lock().unwrap() |= farm.replays_of(victim).is_empty();
+        });
+        assert!(!is_spoilt.into_inner().unwrap(), "the fence was spoilt");
+    });
+}
+
+#[test]
 fn a_write_on_the_wire_does_not_land_after_the_replay_though_the_fencer_dies_and_the_reservation_goes() {
     simulate(8, async || {
         let farm = Farm::format_array(8, pick(&[1, 2])).await;
@@ -550,6 +578,100 @@ fn a_node_that_waits_for_a_held_write_of_its_own_recovers_another_meanwhile() {
         sleep(ms(20_000)).await;
         farm.check_nothing_leaks().await;
         assert_eq!(farm.members(), [0]);
+    });
+}
+
+/// The keys of the paths that are registered under some variant of `node`'s key, or under that itself.
+fn keys_of(farm: &Farm, node: NodeId) -> Vec<u64> {
+    let key = farm.control(node.slot).tenant.unwrap().key.0;
+    let registered = farm.disk.report().initiators.into_iter().filter(|it| it.registered);
+    registered.map(|it| it.key).filter(|listed| listed & !(0xf << 57) == key).collect()
+}
+
+#[test]
+fn a_fence_waits_for_a_draining_victims_write_though_the_array_gives_the_plain_key_back() {
+    allmend_env::known_bug(
+        "bug-a-fence-missed-a-write-that-its-victim-was-draining",
+        "a write has landed",
+        || {
+            let has_landed = std::sync::Mutex::new(false);
+            simulate(1, async || {
+                let (farm, victim) = begin_a_long_drain(2).await;
+                farm.host(0).kill();
+                farm.disk
+                    .replace_key(keys_of(&farm, victim)[0], farm.control(victim.slot).tenant.unwrap().key.0);
+                fence_by_order(&farm.connect().await, &farm.superblock, "n0").await.unwrap();
+                let journal =
+                    || farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
+                let fenced = journal();
+                sleep(ms(20_000)).await;
+                *has_landed.lock().unwrap() |= journal() != fenced;
+            });
+            assert!(!has_landed.into_inner().unwrap(), "a write has landed after the fence");
+        },
+    );
+}
+
+#[test]
+fn a_path_that_comes_back_in_standby_does_not_keep_its_draining_key() {
+    simulate(16, async || {
+        let (farm, victim) = begin_a_long_drain(2).await;
+        farm.disk.set_faults(Faults { refuses_resets: true, ..farm.disk.faults() });
+        farm.disk.set_controller(1, Dead);
+        sleep(ms(21_000)).await;
+        farm.disk.set_controller(0, Optimized);
+        sleep(ms(pick(&[0, 2000]))).await;
+        farm.disk.set_controller(1, Standby);
+        sleep(ms(3000)).await;
+        assert_eq!(keys_of(&farm, victim), [farm.control(victim.slot).tenant.unwrap().key.0; 2]);
+        farm.mount_all([1]).await;
+        farm.host(0).kill();
+        until("it is gone", || farm.all_see(victim, None)).await;
+    });
+}
+
+/// A long drain is cut short and goes on. It finds the key gone, and the array refuses its reset.
+async fn have_a_drains_reset_refused() -> (std::rc::Rc<Farm>, NodeId) {
+    let (farm, victim) = begin_a_long_drain(2).await;
+    farm.disk.set_faults(Faults { refuses_resets: true, ..farm.disk.faults() });
+    farm.disk.set_controller(1, Dead);
+    farm.disk.set_controller(1, Optimized);
+    sleep(ms(2000)).await;
+    (farm, victim)
+}
+
+#[test]
+fn a_drain_whose_reset_is_refused_ends_when_the_lost_path_has_logged_in_again() {
+    simulate(16, async || {
+        let (farm, node) = have_a_drains_reset_refused().await;
+        let key = farm.control(node.slot).tenant.unwrap().key.0;
+        farm.disk.set_controller(0, Optimized);
+        sleep(ms(15_000)).await;
+        assert!(!keys_of(&farm, node).contains(&key), "it has its plain key while the write is held");
+        until("it has both its paths", || keys_of(&farm, node) == [key; 2]).await;
+        farm.disk.set_controller(1, Standby);
+        sleep(ms(100_000)).await;
+        assert_eq!(farm.members(), [0]);
+    });
+}
+
+#[test]
+fn but_not_when_its_node_gives_up_the_write_because_it_is_being_fenced() {
+    simulate(16, async || {
+        let (farm, victim) = have_a_drains_reset_refused().await;
+        let key = farm.control(victim.slot).tenant.unwrap().key.0;
+        farm.disk.set_faults(Faults { latency_us: 5000, jitter_us: 5000, ..farm.disk.faults() });
+        let fence = fence_for_good(&farm, victim);
+        until("the fence has begun", || farm.control(victim.slot).tenant.unwrap().fencers != Fencers::None)
+            .await;
+        farm.host(1).pause();
+        sleep(ms(20)).await;
+        farm.disk.set_controller(1, Dead);
+        farm.disk.set_controller(1, Optimized);
+        sleep(ms(1500)).await;
+        assert!(!keys_of(&farm, victim).contains(&key), "it has its plain key while the write is held");
+        farm.host(1).resume();
+        fence.await;
     });
 }
 
