@@ -85,7 +85,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 ## Bugs
 
 One file for each: how it showed, its cause, its fix or what was tried, its test, and what the fix cost. Older ones are in [bugs](bugs.md).
-The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](promise-check-adf6054.md), [d7d919c](promise-check-d7d919c.md), [ae9e43d](promise-check-ae9e43d.md) and [e2fdc14](promise-check-e2fdc14.md), found many of them.
+The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](promise-check-adf6054.md), [d7d919c](promise-check-d7d919c.md), [ae9e43d](promise-check-ae9e43d.md), [e2fdc14](promise-check-e2fdc14.md) and [19096e4](promise-check-19096e4.md), found many of them.
 
 ### Open
 
@@ -95,6 +95,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [A read from another volume into a shared mapping is lost](bug-a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bug-a-rename-between-two-links-can-be-refused.md)
+- [After a short cut from the disk, one file stopped for 30 s on all nodes](bug-a-short-cut-from-the-disk-stops-a-file-for-30-s.md)
 - [A store past the end of a file enters it when its node extends it](bug-a-store-past-the-end-entered-the-file.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
 - [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
@@ -107,7 +108,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 ### Fixed in part
 
-- [A seek on a node that was leaving found an end at 2^62](bug-a-seek-found-the-hidden-end.md)
 - [`chown(-1, -1)` left a program's set-ID bits](bug-a-chown-of-nothing-kept-the-set-id-bits.md)
 - [A crash took back space that had been set aside](bug-a-crash-took-back-space-set-aside.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
@@ -118,6 +118,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A ring was taken for idle, or not seen, and its read or append was lost](bug-a-ring-was-not-seen.md)
 - [The close of a direct descriptor of io_uring confirmed nothing](bug-a-rings-close-confirmed-nothing.md)
+- [A seek on a node that was leaving found an end at 2^62](bug-a-seek-found-the-hidden-end.md)
 - [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
 - [An ordinary user's mount went by an old mode](bug-a-users-mount-goes-by-an-old-mode.md)
@@ -166,8 +167,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A disk that was put back to a snapshot under a live node was destroyed](bug-a-disk-was-put-back-under-a-live-node.md)
 - [A node that waited for a held write of its own recovered nobody](bug-a-draining-guardian-recovered-nobody.md)
 - [A fence missed a write that its victim was draining](bug-a-fence-missed-a-write-that-its-victim-was-draining.md)
-- [A path in standby kept its draining key](bug-a-standby-path-kept-its-draining-key.md)
-- [A refused reset kept a node off a controller that had come back](bug-a-refused-reset-kept-a-node-off-a-controller.md)
 - [A fenced node's counters showed under its fencer's address](bug-a-fenced-nodes-counters-moved-to-its-fencer.md)
 - [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
 - [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)
@@ -201,6 +200,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A reader's mappings filled its node's memory](bug-a-readers-mappings-filled-the-node.md)
 - [A refused `fallocate` of a small file did not count as finding the disk full](bug-a-refused-fallocate-did-not-count-as-a-full-disk.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
+- [A refused reset kept a node off a controller that had come back](bug-a-refused-reset-kept-a-node-off-a-controller.md)
 - [A write that a full thin disk refused had overwritten old bytes](bug-a-refused-write-had-overwritten-bytes.md)
 - [An open directory that had been removed said `ESTALE`](bug-a-removed-open-directory-said-estale.md)
 - [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
@@ -217,6 +217,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A small punch said ENOSPC on a full disk](bug-a-small-punch-said-enospc.md)
 - [A stall kept a test from ever finding the root cached](bug-a-stall-kept-a-test-from-ever-finding-the-root-cached.md)
 - [A load driver that had stalled took the others for dead](bug-a-stalled-load-driver-took-the-others-for-dead.md)
+- [A path in standby kept its draining key](bug-a-standby-path-kept-its-draining-key.md)
 - [A `stat` beside an extending truncate showed a size of long ago](bug-a-stat-beside-a-truncate-showed-an-old-size.md)
 - [A `stat` through a moved directory and its child said `ESTALE`](bug-a-stat-through-two-moved-directories-said-estale.md)
 - [A suspicion between two rounds made a volume with room say `ENOSPC`](bug-a-suspicion-between-two-rounds-said-enospc.md)

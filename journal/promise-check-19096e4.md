@@ -12,8 +12,8 @@ All of it ran on Linux 7.3, on 32 cores with a load average of 57 to 590, within
 
 | | | Times | Its known issue |
 |--:|---|--:|---|
-| 1 | **New.** After a node has been cut off from the disk for under 2 s, calls on one file stop for 30 s on all nodes. | 5, in 2 stalls | None |
-| 2 | **New.** A seek to the end of a file returns 2^62 as its node is killed. | 3 | None. It is [fixed for a node that leaves](bug-a-seek-found-the-hidden-end.md) |
+| 1 | **New.** After a node has been cut off from the disk for under 2 s, calls on one file stop for 30 s on all nodes. | 5, in 2 stalls | None then; [listed since](bug-a-short-cut-from-the-disk-stops-a-file-for-30-s.md) |
+| 2 | **New.** A seek to the end of a file returns 2^62 as its node is killed. | 3 | None then; listed since. It is [fixed for a node that leaves](bug-a-seek-found-the-hidden-end.md) |
 | 3 | The offset after an `O_APPEND` write is not that write's end. | 5,088 | [the offset](bug-append-went-by-an-old-size.md) |
 | 4 | In a working directory that another node moves, `getcwd` says `ENOENT`. | 69 | [`getcwd`](bug-getcwd-on-a-paused-node-shows-the-old-path.md) |
 | 5 | `getcwd` shows the old path, on a node that is paused or has just woken. | 3 | The same |

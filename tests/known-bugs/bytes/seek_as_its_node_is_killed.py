@@ -1,11 +1,10 @@
 #!/usr/bin/env python3
 # Programs seek to the end of a small log while their node is killed. Each must get a true size or an error.
 # As root: ALLMEND=... ./this KILL|TERM [SECONDS]     TERM is the control. Exit 1: the bug is there.
-import os, signal, subprocess, sys, tempfile, time
+import os, shutil, signal, subprocess, sys, tempfile, time
 if os.getpid() != 1:  # Start again in namespaces of our own. Every process and mount ends with them.
     os.execvp("unshare", ["unshare", "-mnpf", "--mount-proc", "--kill-child", sys.executable, "-u", *sys.argv])
-os.environ["ALLMEND"] = os.path.abspath(os.environ["ALLMEND"])
-subprocess.run("ip link set lo up && mount -t tmpfs t /dev/shm", shell=True, check=True)
+subprocess.run("ip link set lo up", shell=True, check=True)
 how, until, wrong, rounds, struck = signal.Signals["SIG" + sys.argv[1]], time.time() + int((sys.argv + [40])[2]), 0, 0, 0
 def child(work):
     if pid := os.fork(): return pid
@@ -34,7 +33,7 @@ while time.time() < until and not wrong:
     os.kill(int(open(f"{top}/pid/node0").read()), how)
     found = sum(os.waitpid(pid, 0)[1] == 256 for pid in seekers)
     wrong, rounds, struck = wrong + found, rounds + 1, struck + bool(found)
-    os.kill(writer, 9), up.terminate(), up.wait()
+    os.kill(writer, 9), up.terminate(), up.wait(), shutil.rmtree(top, ignore_errors=True)
 os.kill(spinner, 9)
 print(f"{how.name}: {wrong} of {32 * rounds} seekers found 2^62, in {struck} of {rounds} rounds")
 sys.exit(int(bool(wrong)))
