@@ -112,7 +112,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A crash took back space that had been set aside](bug-a-crash-took-back-space-set-aside.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
 - [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
-- [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bug-a-lock-outlived-a-close-during-its-wait.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
 - [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
