@@ -96,8 +96,10 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A read from another volume into a shared mapping is lost](bug-a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bug-a-rename-between-two-links-can-be-refused.md)
 - [After a short cut from the disk, one file stopped for 30 s on all nodes](bug-a-short-cut-from-the-disk-stops-a-file-for-30-s.md)
+- [A size was raised under a seek](bug-a-size-was-raised-under-a-seek.md)
 - [A store past the end of a file enters it when its node extends it](bug-a-store-past-the-end-entered-the-file.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
+- [An open file was judged by its old mode, in a stall](bug-an-open-file-was-judged-by-its-old-mode.md)
 - [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
 - [getcwd on a paused node shows a moved directory's old path](bug-getcwd-on-a-paused-node-shows-the-old-path.md)
 - [A killed job waits behind another job's call](bug-killed-job-waits-behind-anothers-call.md)

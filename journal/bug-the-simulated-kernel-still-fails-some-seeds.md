@@ -46,15 +46,15 @@ with the fix. It kept its course up to the fault, and passed.
 | 61008469 | Undecided. | The search gave up, so the history may be right or wrong. | [Known](bug-the-search-gives-up-on-a-right-history.md); not traced |
 | 60026892 | A false `ENOSPC`. | A wait for a deleted file's lock was given up between two rounds. | [New; mended](bug-a-suspicion-between-two-rounds-said-enospc.md) |
 
-The first campaign went on to 300,000 seeds, and nine more failed. None has been traced to its end or mended. The second was stopped after 200,000, with no further failure.
+The first campaign went on to 300,000 seeds, and nine more failed. None has been run on later code. The second was stopped after 200,000, with no further failure.
 
 | Seeds | What failed |
 |---|---|
-| 61175948 | A seek found an end that another node had announced. That node died before the write was durable, and the size went back. |
-| 61240203, 61277779 | A `splice` said `EIO`. |
-| 61201839 | A `chmod` said `EIO`. |
-| 61267610, 61291783 | No order explains an answer about a file's bytes or size. |
-| 61279987, 61281373 | No order explains an answer about a file's rights. |
+| 61175948, 61267610 | [A size was raised under a seek](bug-a-size-was-raised-under-a-seek.md). New, and open. |
+| 61279987, 61281373 | [An open file was judged by its old mode](bug-an-open-file-was-judged-by-its-old-mode.md). New, and open. |
+| 61240203, 61277779 | A `splice` said `EIO` after 11 s. [Known, and open](bug-fill-waits-for-a-truncate-that-waits-for-it.md). |
+| 61291783 | A mapping gave zeros past the end, as in 61036724. Presumably mended with that. |
+| 61201839 | A `chmod` said `EIO` on a node that had just been fenced, as it may. A failover put off the node's stop for longer than the check waits. |
 | 61207818 | Undecided. |
 
 ## What was tried
