@@ -170,6 +170,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A fence missed a write that its victim was draining](bug-a-fence-missed-a-write-that-its-victim-was-draining.md)
 - [A fenced node's counters showed under its fencer's address](bug-a-fenced-nodes-counters-moved-to-its-fencer.md)
 - [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
+- [A node aborted when it could not write its log](bug-a-full-log-aborted-every-node.md)
 - [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)
 - [A full volume and one mapped file deadlocked every node](bug-a-full-volume-and-a-mapped-file-deadlocked.md)
 - [A garbled read made a repair say that the volume was mounted](bug-a-garbled-heartbeat-was-taken-for-a-live-node.md)
@@ -196,6 +197,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A new volume shut out earlier releases](bug-a-new-volume-shut-out-earlier-releases.md)
 - [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
 - [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
+- [A node that was leaving unmounted its successor](bug-a-node-unmounted-its-successor.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
 - [A read showed a write without the store that had come before it](bug-a-read-showed-a-write-without-an-earlier-store.md)
 - [A reader's mappings filled its node's memory](bug-a-readers-mappings-filled-the-node.md)

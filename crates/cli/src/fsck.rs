@@ -8,7 +8,7 @@ use allmend_fsck::{Announce, Options, Progress, Report, Sectors, Stage};
 use indicatif::{ProgressBar, ProgressStyle};
 
 use crate::connect::DiskArgs;
-use crate::process::{print, quit_signal};
+use crate::process::{complain, print, quit_signal};
 
 /// The exit codes of fsck(8).
 const CLEAN: u8 = 0;
@@ -53,7 +53,7 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let code = allmend_env::block_on(check(&args)).unwrap_or_else(|error| {
-        eprintln!("allmend: {error:#}");
+        complain(format_args!("allmend: {error:#}"));
         FAILED
     });
     Ok(code.into())
@@ -79,7 +79,7 @@ async fn check(args: &Args) -> anyhow::Result<u8> {
     };
     bar.finish_and_clear();
     let Some(report) = report.transpose()? else {
-        eprintln!("allmend: interrupted; it is safe to run this again");
+        complain("allmend: interrupted; it is safe to run this again");
         return Ok(CANCELLED);
     };
     if args.json {
@@ -104,7 +104,7 @@ fn exit_code(report: &Report) -> u8 {
 fn announce_beside(bar: ProgressBar, is_json: bool) -> Announce {
     Rc::new(move |finding| {
         bar.suspend(|| match is_json {
-            true => eprintln!("{finding}"),
+            true => complain(finding),
             false => _ = print(finding),
         });
     })

@@ -89,6 +89,8 @@ fn main() -> ExitCode {
         .with_target(false)
         .with_ansi(std::io::IsTerminal::is_terminal(&std::io::stderr()))
         .with_writer(std::io::stderr)
+        // It would report a failed write to the same full log, and panic.
+        .log_internal_errors(false)
         .init();
     // This comes before any parser sees the arguments. A parser repeats what it refuses, and the secret
     // might end up in a log.
@@ -102,7 +104,7 @@ fn main() -> ExitCode {
     let cli =
         help::grouped(Cli::command()).try_get_matches().and_then(|matches| Cli::from_arg_matches(&matches));
     cli.unwrap_or_else(|error| refuse(&error)).command.run().unwrap_or_else(|error| {
-        eprintln!("allmend: {error:#}");
+        process::complain(format_args!("allmend: {error:#}"));
         ExitCode::FAILURE
     })
 }

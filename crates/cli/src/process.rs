@@ -58,3 +58,8 @@ pub fn print(text: impl Display) -> io::Result<()> {
         outcome => outcome,
     }
 }
+
+/// Like `eprintln!`, but a full log or a lost terminal does not abort the process.
+pub fn complain(text: impl Display) {
+    let _ = writeln!(io::stderr(), "{text}");
+}

@@ -20,7 +20,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::connect::read_chap;
-use crate::process::{LOG_FILTER, quit_signal};
+use crate::process::{LOG_FILTER, complain, print, quit_signal};
 use crate::{mkfs, mounts, size};
 
 const EXAMPLES: &str = "\
@@ -221,10 +221,10 @@ impl Farm {
         guests.retain(|&pid| {
             let asked = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
             if asked == Err(Errno::PERM) {
-                eprintln!(
+                complain(format_args!(
                     "another user's node is losing its disk; end it with `sudo kill -9 {}`",
                     pid.as_raw_nonzero()
-                );
+                ));
             }
             asked.is_ok()
         });
@@ -246,7 +246,10 @@ impl Farm {
         self.stop_guests().await;
         for index in 0..self.args.nodes {
             if let Err(error) = allmend_fuse::clear_dead(&self.mount(index)) {
-                eprintln!("cannot unmount {}: {error}; try `umount -l`", self.mount(index).display());
+                complain(format_args!(
+                    "cannot unmount {}: {error}; try `umount -l`",
+                    self.mount(index).display()
+                ));
             }
         }
         if let Some(disk) = self.disk.take() {
@@ -307,7 +310,7 @@ impl Process {
     /// Returns whether it has exited, and says so if it has.
     fn report_exit(&mut self) -> bool {
         let Ok(Some(status)) = self.child.try_wait() else { return false };
-        println!("{} has ended ({status}); see {}", self.name, self.log.display());
+        let _ = print(format_args!("{} has ended ({status}); see {}", self.name, self.log.display()));
         true
     }
 

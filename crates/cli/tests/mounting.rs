@@ -377,6 +377,44 @@ fn up_names_a_node_that_has_outlived_its_disk_and_does_not_wait_for_it() {
         .expect_refusal(&format!("kill -9 {}`", guest.pid()));
 }
 
+/// The kernel gives a new mount the lowest free device number, which is the old mount's unless others mount meanwhile.
+#[test]
+fn a_node_that_is_slow_to_leave_does_not_unmount_its_successor() {
+    let farm = Farm::new(1);
+    for round in 0..4 {
+        let old = farm.node(0);
+        old.set_failpoints("fs.unmount.before_leave hold");
+        old.unmount();
+        old.wait_for_failpoint("fs.unmount.before_leave");
+        let new = farm.spawn_as(0, &format!("successor{round}"), "", |_| {});
+        new.wait_until_mounted();
+        old.clear_failpoints();
+        assert!(old.wait().success());
+        assert!(is_mounted(new.root()), "the old node has unmounted the new one");
+    }
+    farm.finish();
+}
+
+#[test]
+fn a_node_that_cannot_write_its_log_serves_and_recovers_another() {
+    let farm = Farm::new(1);
+    let dir = farm.dir().join("mnt/mute");
+    fs::create_dir(&dir).unwrap();
+    let node = allmend(["mount", &farm.url(), "--name", "mute", dir.to_str().unwrap()]);
+    let mut command = Command::new("sh");
+    command.args(["-c", "exec \"$@\" 2>/dev/full", "sh"]).arg(node.get_program()).args(node.get_args());
+    let mute = farm.start(command);
+    wait_until("the mount", || {
+        assert_eq!(mute.exit_status(), None);
+        is_mounted(&dir)
+    });
+    farm.shell("ls mute; echo done > 0/frame");
+    farm.node(0).kill();
+    assert_eq!(farm.shell("cat mute/frame"), "done\n");
+    assert!(mute.terminate().success());
+    farm.finish();
+}
+
 #[test]
 fn up_starts_even_if_only_warnings_are_logged() {
     let farm = Farm::empty(Setup::default());
