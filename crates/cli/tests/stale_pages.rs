@@ -349,3 +349,25 @@ sys.exit(any([os.waitpid(seeker, 0)[1] for seeker in seekers]))";
     writer.kill();
     farm.finish();
 }
+
+#[test]
+fn a_seek_that_waits_for_a_new_mode_finds_no_end_that_a_crash_takes_back() {
+    let farm = Farm::new(2);
+    farm.shell("echo first >1/log; sync 1/log");
+    let (node, log) = (farm.node(0), File::open(farm.path(0, "log")).unwrap());
+    let mut appender = File::options().append(true).open(farm.path(1, "log")).unwrap();
+    farm.shell("chmod 600 1/log; sync 1/log");
+    node.set_failpoints("fuse.rights.before_store hold");
+    let end = std::thread::scope(|scope| {
+        let seeker = scope.spawn(|| rustix::fs::seek(&log, rustix::fs::SeekFrom::End(0)).unwrap());
+        node.wait_for_failpoint("fuse.rights.before_store");
+        std::io::Write::write_all(&mut appender, b"second\n").unwrap();
+        farm.node(1).kill();
+        node.clear_failpoints();
+        seeker.join().unwrap()
+    });
+    let size = fs::read(node.path("log")).unwrap().len() as u64;
+    assert!(end <= size, "the seek found an end at {end}, in a file of {size} bytes");
+    drop((log, appender));
+    farm.finish();
+}

@@ -102,6 +102,14 @@ impl Attributes {
         new != old
     }
 
+    /// The same for a program's `LOOKUP` or `GETATTR`.
+    fn learn(&self, new: abi::Attr) {
+        if self.replace(new) && !planted(Bug::TornAttributes) {
+            self.unsettle();
+        }
+        self.rights.withheld_since.take();
+    }
+
     pub(super) fn needs_expiry(&self) -> bool {
         self.needs_expiry.get()
     }
@@ -160,17 +168,33 @@ impl Cache {
         valid_until: Instant,
         thread: u32,
     ) -> (abi::Attr, Timeout) {
-        let state = &inode.attributes;
-        if state.replace(new) && !planted(Bug::TornAttributes) {
-            state.unsettle();
-        }
-        state.rights.withheld_since.take();
-        if state.rights.may_differ() {
+        inode.attributes.learn(new);
+        if inode.attributes.rights.may_differ() {
             self.kernel.note_waiter(thread);
             if Box::pin(self.store_rights(inode)).await {
                 return self.discard(inode, new, thread);
             }
         }
+        self.choose_step(inode, new, valid_until, thread)
+    }
+
+    /// [`Cache::tell`], unless that would have to [store rights](Cache::store_rights) first.
+    pub fn tell_at_once(&self, inode: &Inode, attr: &Attr, thread: u32) -> Option<(abi::Attr, Timeout)> {
+        let new = to_wire(attr);
+        inode.attributes.learn(new);
+        (!inode.attributes.rights.may_differ())
+            .then(|| self.choose_step(inode, new, attr.valid_until, thread))
+    }
+
+    /// Makes the reply that is due, of the three steps.
+    fn choose_step(
+        &self,
+        inode: &Inode,
+        new: abi::Attr,
+        valid_until: Instant,
+        thread: u32,
+    ) -> (abi::Attr, Timeout) {
+        let state = &inode.attributes;
         let is_regular = new.mode & libc::S_IFMT == libc::S_IFREG;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
@@ -203,7 +227,7 @@ impl Cache {
     }
 
     /// For a reply that the kernel is to show to its caller, and not to store.
-    fn discard(&self, inode: &Inode, attr: abi::Attr, thread: u32) -> (abi::Attr, Timeout) {
+    pub fn discard(&self, inode: &Inode, attr: abi::Attr, thread: u32) -> (abi::Attr, Timeout) {
         // If the kernel has just dropped the inode, it makes a new one from these.
         inode.size.mention(attr.size);
         if !self.try_expire(inode) {

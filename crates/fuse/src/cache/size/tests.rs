@@ -159,6 +159,22 @@ fn an_old_announcement_waits_for_a_seek_that_has_been_answered() {
 }
 
 #[test]
+fn an_old_announcement_also_waits_for_a_seek_that_is_answered_while_it_waits() {
+    play(async |kernel, cache, inode| {
+        cache.sought_by(inode, 7);
+        let mut raise = std::pin::pin!(cache.raise_unless_current(&inode.file, 8192));
+        _ = timeout(PATIENCE, &mut raise).await;
+        cache.sought_by(inode, 8);
+        cache.receipts.heard_from(7);
+        _ = timeout(PATIENCE, &mut raise).await;
+        assert_eq!(kernel.notifications.get(), 0);
+        cache.receipts.heard_from(8);
+        _ = timeout(WAIT_MAX, &mut raise).await;
+        assert_eq!(kernel.notifications.get(), 1);
+    });
+}
+
+#[test]
 fn no_page_is_filled_past_the_end_while_a_writer_sleeps_before_it_raises_the_size() {
     play(async |kernel, cache, inode| {
         cache.written_by(inode, 8192..8200, 7).await;
