@@ -371,3 +371,43 @@ fn a_seek_that_waits_for_a_new_mode_finds_no_end_that_a_crash_takes_back() {
     drop((log, appender));
     farm.finish();
 }
+
+/// The seekers share a processor with a spinner. Each writes first, so that its seek has to ask the node.
+#[test]
+fn as_a_node_is_killed_no_seek_finds_the_size_that_hides_the_end() {
+    let farm = Farm::new(1);
+    let seeking = "
+import os, sys
+os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+parent, seekers = os.getpid(), []
+if os.fork() == 0:
+    while os.getppid() == parent: pass
+    os._exit(0)
+for number in range(16):
+    seekers.append(os.fork())
+    if seekers[-1] == 0:
+        log = os.open(f'{sys.argv[1]}{number}', os.O_WRONLY | os.O_CREAT)
+        os.write(1, b'under way\\n')
+        os.nice(10)
+        try:
+            while os.write(log, b'x') and os.lseek(log, 0, os.SEEK_END) < 1 << 40: pass
+        except OSError: os._exit(0)
+        os._exit(1)
+sys.exit(any([os.waitpid(seeker, 0)[1] for seeker in seekers]))";
+    for _ in 0..4 {
+        let mut seekers = Command::new("python3");
+        seekers.args(["-c", seeking]).arg(farm.path(0, "log"));
+        let seekers = farm.start(seekers);
+        wait_until("every seeker to have its file open", || seekers.log().matches("under way").count() == 16);
+        let log = File::open(farm.path(0, "log0")).unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+        farm.node(0).kill();
+        assert!(seekers.wait().success(), "a seek found an end that the file never had");
+        let (_outlet, inlet) = std::io::pipe().unwrap();
+        let is_hidden = || sendfile(&inlet, &log, Some(&mut (1 << 30)), 1) == Err(Errno::NOTCONN);
+        wait_until("the end to be hidden after all", is_hidden);
+        drop(log);
+        farm.mount(0);
+    }
+    farm.finish();
+}

@@ -18,13 +18,11 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::Cache;
-use crate::kernel::{Kernel, Sight};
+use crate::kernel::board::Posted;
+use crate::kernel::{Kernel, Sight, WAIT_FOR_UNSEEN};
 
 /// How long the node waits for something that may in turn be waiting for the node.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(1);
-
-/// The wait for a thread that has no id in our PID namespace, and so can give no sign.
-const WAIT_FOR_UNSEEN: Duration = Duration::from_millis(200);
 
 /// The evidence that one reply has taken effect.
 pub struct Receipt {
@@ -36,6 +34,8 @@ pub struct Receipt {
     /// Whether the thread has also done all that follows in its call.
     has_left: Cell<bool>,
     arrival: Notify,
+    /// Has the watchdog wait for the thread, until the receipt is in.
+    pub(super) posted: Cell<Option<Posted>>,
 }
 
 impl Receipt {
@@ -97,6 +97,7 @@ impl Receipt {
 
     fn arrive(&self) {
         self.due.set(Some(now()));
+        self.posted.take();
         self.arrival.notify_waiters();
     }
 }
@@ -117,8 +118,8 @@ impl Awaited {
             true => Some(now()),
             false => (thread == 0).then(|| now() + WAIT_FOR_UNSEEN),
         };
-        let (rounds, has_left, arrival) = Default::default();
-        let receipt = Rc::new(Receipt { thread, due: due.into(), rounds, has_left, arrival });
+        let (rounds, has_left, arrival, posted) = Default::default();
+        let receipt = Rc::new(Receipt { thread, due: due.into(), rounds, has_left, arrival, posted });
         if awaited.len() == awaited.capacity() {
             awaited.retain(|_, receipt| receipt.upgrade().is_some_and(|receipt| !receipt.has_left()));
         }

@@ -1,4 +1,5 @@
-//! What a node tells its [`watchdog`](super::watchdog), in memory that both see: which files are open, and that it lives.
+//! What a node tells its [`watchdog`](super::watchdog), in memory that both see: which files are open, which seeks it has
+//! answered, and that it lives.
 //!
 //! Only open files matter. A mapping keeps its descriptor open, and no other file can be opened without the node.
 
@@ -7,8 +8,8 @@
 use std::cell::RefCell;
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::{io, ptr};
 
 use allmend_env::Instant;
@@ -22,25 +23,39 @@ const PLACES: usize = 1 << 22;
 /// The node's side.
 pub struct Board {
     notices: SharedMemory<Notices>,
-    vacant: RefCell<Vec<usize>>,
+    /// For each [`List`].
+    vacant: [RefCell<Vec<usize>>; 2],
+}
+
+#[derive(Clone, Copy)]
+enum List {
+    Open,
+    Sought,
 }
 
 /// What the watchdog reads.
 pub struct Notices {
     silent_from_nanos: AtomicU64,
     callers_kept_until_nanos: AtomicU64,
-    places_used: AtomicU64,
+    /// For each [`List`].
+    lists: [Places; 2],
+    /// The thread of each seek.
+    seekers: [AtomicU32; PLACES],
+}
+
+struct Places {
+    used: AtomicU64,
     /// Zero where a place is vacant.
     inodes: [AtomicU64; PLACES],
 }
 
-/// Keeps an open file on the board.
-pub struct Posted(Rc<Board>, usize);
+/// Keeps an open file or a seek on the board.
+pub struct Posted(Rc<Board>, List, usize);
 
 impl Board {
     pub fn new() -> io::Result<Rc<Self>> {
         // SAFETY: it consists of integers.
-        Ok(Rc::new(Self { notices: unsafe { SharedMemory::zeroed() }?, vacant: RefCell::default() }))
+        Ok(Rc::new(Self { notices: unsafe { SharedMemory::zeroed() }?, vacant: Default::default() }))
     }
 
     pub fn notices(&self) -> &Notices {
@@ -59,18 +74,29 @@ impl Board {
 
     /// `None` if the board is full.
     pub fn post(self: &Rc<Self>, inode: NodeId) -> Option<Posted> {
-        let place = self.vacant.borrow_mut().pop().unwrap_or(self.notices.places_used() as usize);
-        self.notices.inodes.get(place)?.store(inode.0, SeqCst);
-        self.notices.places_used.fetch_max(place as u64 + 1, SeqCst);
-        Some(Posted(self.clone(), place))
+        self.post_in(List::Open, inode)
+    }
+
+    /// Says that `thread` is about to read the size of `inode`.
+    pub fn post_seek(self: &Rc<Self>, inode: NodeId, thread: u32) -> Option<Posted> {
+        self.post_in(List::Sought, inode)
+            .inspect(|Posted(.., place)| self.notices.seekers[*place].store(thread, SeqCst))
+    }
+
+    fn post_in(self: &Rc<Self>, list: List, inode: NodeId) -> Option<Posted> {
+        let Places { used, inodes } = self.notices.list(list);
+        let place = self.vacant[list as usize].borrow_mut().pop().unwrap_or(used.load(SeqCst) as usize);
+        inodes.get(place)?.store(inode.0, SeqCst);
+        used.fetch_max(place as u64 + 1, SeqCst);
+        Some(Posted(self.clone(), list, place))
     }
 }
 
 impl Drop for Posted {
     fn drop(&mut self) {
-        let Self(board, place) = self;
-        board.notices.inodes[*place].store(0, SeqCst);
-        board.vacant.borrow_mut().push(*place);
+        let Self(board, list, place) = self;
+        board.notices.list(*list).inodes[*place].store(0, SeqCst);
+        board.vacant[*list as usize].borrow_mut().push(*place);
     }
 }
 
@@ -84,11 +110,32 @@ impl Notices {
     }
 
     pub fn places_used(&self) -> u64 {
-        self.places_used.load(SeqCst)
+        self.list(List::Open).used.load(SeqCst)
     }
 
     pub fn inode_at(&self, place: u64) -> Option<NodeId> {
-        Some(self.inodes[place as usize].load(SeqCst)).filter(|id| *id != 0).map(NodeId)
+        Some(self.list(List::Open).inodes[place as usize].load(SeqCst)).filter(|id| *id != 0).map(NodeId)
+    }
+
+    pub fn has_seeks(&self) -> bool {
+        self.seeks().any(|(sought, _)| sought.load(SeqCst) != 0)
+    }
+
+    /// Takes each seek in `inode` off the board, once `outlast` has returned for its thread.
+    pub fn outlast_seeks(&self, inode: NodeId, outlast: impl Fn(u32)) {
+        for (sought, thread) in self.seeks().filter(|(sought, _)| sought.load(SeqCst) == inode.0) {
+            outlast(thread.load(SeqCst));
+            sought.store(0, SeqCst);
+        }
+    }
+
+    fn seeks(&self) -> impl Iterator<Item = (&AtomicU64, &AtomicU32)> {
+        let Places { used, inodes } = self.list(List::Sought);
+        inodes.iter().zip(&self.seekers).take(used.load(SeqCst) as usize)
+    }
+
+    fn list(&self, list: List) -> &Places {
+        &self.lists[list as usize]
     }
 }
 

@@ -259,6 +259,10 @@ impl Kernel for Device {
         self.board.post(inode)
     }
 
+    fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted> {
+        self.board.post_seek(inode, thread)
+    }
+
     fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>> {
         walker::start((self.path.clone(), self.connection), names).boxed_local()
     }

@@ -44,6 +44,9 @@ use self::reply::Reply;
 /// A call that is over sooner is not worth a look at its sender.
 pub const GRACE: std::time::Duration = std::time::Duration::from_millis(200);
 
+/// The wait for a thread that has no id in our PID namespace, and so can give no sign.
+pub const WAIT_FOR_UNSEEN: std::time::Duration = std::time::Duration::from_millis(200);
+
 /// All that the adapter can do to a kernel, or learn from it. A simulation puts a model behind this.
 pub trait Kernel {
     /// Answers the request with this number. Its sender acts on the answer when it next runs.
@@ -194,6 +197,11 @@ pub trait Kernel {
 
     /// Has the pages of an open file dropped if the node falls silent or ends, for as long as the result lives.
     fn post(&self, _inode: NodeId) -> Option<Posted> {
+        None
+    }
+
+    /// Keeps the size of `inode` as it is until `thread` has run, if the node ends while the result lives.
+    fn post_seek(&self, _inode: NodeId, _thread: u32) -> Option<Posted> {
         None
     }
 

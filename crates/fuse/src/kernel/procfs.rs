@@ -3,18 +3,20 @@
 //! Any user may read these of its own processes. A request names its sender by a thread id in our PID namespace, or by 0 if the sender
 //! is outside it.
 
-use std::io::{self, Read};
+use std::ffi::CStr;
+use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use allmend_env::{now, sleep};
+use allmend_env::{Instant, now, sleep};
+use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
 use super::mountpoint::{propagates, serves_others};
-use super::{Credentials, Sight};
+use super::{Credentials, Sight, WAIT_FOR_UNSEEN};
 
 /// The inode number of the PID namespace that has every process (`PROC_PID_INIT_INO`).
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
@@ -136,13 +138,27 @@ pub async fn has_run(thread: u32) {
         return std::future::pending().await;
     }
     let (began, mut first) = (now(), None);
-    loop {
-        match state(thread).await {
-            Some((b'R', [user, system])) if user + system < *first.get_or_insert(user + system) + 2 => {}
-            Some((b'D', _)) if began.elapsed() < BLOCKED_MAX => {}
-            _ => return,
-        }
+    while may_have_yet_to_run(state(thread).await, began, &mut first) {
         sleep(POLL).await;
+    }
+}
+
+/// The same for the watchdog, which waits no longer than `until`.
+pub fn block_until_run(thread: u32, until: Instant) {
+    if thread == 0 {
+        return std::thread::sleep(WAIT_FOR_UNSEEN);
+    }
+    let (began, mut first) = (now(), None);
+    while may_have_yet_to_run(read_state(thread), began, &mut first) && now() < until {
+        std::thread::sleep(POLL);
+    }
+}
+
+fn may_have_yet_to_run(state: Option<(u8, [u64; 2])>, began: Instant, first_ticks: &mut Option<u64>) -> bool {
+    match state {
+        Some((b'R', [user, system])) => user + system < *first_ticks.get_or_insert(user + system) + 2,
+        Some((b'D', _)) => began.elapsed() < BLOCKED_MAX,
+        _ => false,
     }
 }
 
@@ -158,15 +174,21 @@ pub async fn look_at(thread: u32) -> Sight {
 
 /// The letter of a thread's state, and how many ticks it has had in its program and in the kernel.
 async fn state(thread: u32) -> Option<(u8, [u64; 2])> {
-    let look = move || {
-        let stat = read(format_args!("{thread}/task/{thread}"), "stat")?;
-        let after_name = stat.rsplit(|byte| *byte == b')').next()?;
-        let fields: Vec<_> = str::from_utf8(after_name).ok()?.split_ascii_whitespace().collect();
-        let ticks = [fields.get(11)?.parse().ok()?, fields.get(12)?.parse().ok()?];
-        Some((fields[0].bytes().next()?, ticks))
-    };
     // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may wait for us.
-    tokio::task::spawn_blocking(look).await.ok().flatten()
+    tokio::task::spawn_blocking(move || read_state(thread)).await.ok().flatten()
+}
+
+/// It allocates nothing.
+fn read_state(thread: u32) -> Option<(u8, [u64; 2])> {
+    let (mut path, mut stat) = ([0; 64], [0; 4096]);
+    write!(&mut path[..], "/proc/{thread}/task/{thread}/stat").ok()?;
+    let path = CStr::from_bytes_until_nul(&path).ok()?;
+    let file = rustix::fs::open(path, OFlags::RDONLY | OFlags::CLOEXEC, Mode::empty()).ok()?;
+    let len = rustix::io::read(file, &mut stat[..]).ok()?;
+    let after_name = stat[..len].rsplit(|byte| *byte == b')').next()?;
+    let mut fields = str::from_utf8(after_name).ok()?.split_ascii_whitespace();
+    let letter = fields.next()?.bytes().next()?;
+    Some((letter, [fields.nth(10)?.parse().ok()?, fields.next()?.parse().ok()?]))
 }
 
 /// See [`Kernel::killed`](super::Kernel::killed).

@@ -2,7 +2,8 @@
 //!
 //! **It drops the pages of open files,** when the node has fallen silent and again when it has ended. A mapping or a
 //! `splice` checks no timeout, and would show them for ever. After the end it also raises those files' sizes, so that
-//! a `splice` fails where it would find an end that other nodes have since moved.
+//! a `splice` fails where it would find an end that other nodes have since moved. A seek that the node has answered
+//! is first left to read the true size.
 //!
 //! **It fails every request** from the node's end on, as the kernel would if the device had been closed. It first waits
 //! until no directory's owner can act on one any more.
@@ -22,7 +23,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 use std::{io, mem, ptr, thread};
 
-use allmend_env::now;
+use allmend_env::{Instant, now};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
@@ -34,6 +35,7 @@ use super::abi::{self, InHeader, InvalidateInodeOut, NodeId, Opcode, OutHeader, 
 use super::board::{Board, Notices, SharedMemory};
 use super::combing::comb;
 use super::device::REQUEST_BYTES_MAX;
+use super::procfs::block_until_run;
 
 /// The descriptors that the watchdog keeps.
 const ABORT: libc::c_int = 0;
@@ -47,6 +49,9 @@ const BLOCKED_AFTER: Duration = Duration::from_millis(5);
 const SWEEPERS_MAX: usize = 256;
 /// How long the last sweepers are waited for. One that is blocked goes on once the connection has ended.
 const SWEEP_END_MAX: Duration = Duration::from_millis(200);
+
+/// How long seeks are waited for that get no processor. Until then a `splice` finds the old end of their files.
+const SEEKS_MAX: Duration = Duration::from_secs(10);
 
 /// How often the board is looked at while the node is silent.
 const SILENT_POLL: Duration = Duration::from_millis(100);
@@ -130,24 +135,26 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
             let silent_from = notices.silent_from();
             let left = silent_from.saturating_duration_since(now());
             if left.is_zero() && swept_for.replace(silent_from) != Some(silent_from) {
-                sweep(notices, drop_pages, thread::sleep, true);
+                sweep(notices, drop_pages, thread::sleep, true, Instant::ZERO);
             }
             let pause = if left.is_zero() { SILENT_POLL } else { left };
             let pause = libc::timespec { tv_sec: pause.as_secs() as _, tv_nsec: pause.subsec_nanos() as _ };
             signal = libc::sigtimedwait(&awaited, ptr::null_mut(), &pause);
         }
         if now() < notices.callers_kept_until() {
-            sweep(notices, drop_pages, thread::sleep, true);
+            sweep(notices, drop_pages, thread::sleep, true, Instant::ZERO);
             thread::sleep(notices.callers_kept_until().saturating_duration_since(now()));
         }
         // From Linux 6.9 the requests that the node had read can be put back in the queue.
         let has_all_requests = send(abi::NOTIFY_RESEND, 0, &[]);
+        let seeks_until = now() + SEEKS_MAX;
         // In this order, or the last page would show zeros past the true end.
         let retire = |inode| {
             drop_pages(inode);
+            notices.outlast_seeks(inode, |thread| block_until_run(thread, seeks_until));
             raise_size(inode);
         };
-        sweep(notices, retire, refuse_requests, false);
+        sweep(notices, retire, refuse_requests, false, seeks_until);
         if has_all_requests && signal != has_ended {
             refuse_requests(LINGER);
         }
@@ -160,8 +167,9 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
 ///
 /// A page that is dirty, or locked by an unanswered request, blocks whoever drops it until the node answers or the
 /// connection ends. So children do the work, and one that stands still gets a successor, who starts at the next file.
-/// If it `combs`, the rest of that one's file is [combed](super::combing) for pages.
-fn sweep(notices: &Notices, work: fn(NodeId), pause: fn(Duration), combs: bool) {
+/// If it `combs`, the rest of that one's file is [combed](super::combing) for pages. While there are seeks on the
+/// board, the children are waited for up to `seeks_until`.
+fn sweep(notices: &Notices, work: impl Fn(NodeId), pause: fn(Duration), combs: bool, seeks_until: Instant) {
     // SAFETY: zeros are valid counters.
     let Ok(counters) = (unsafe { SharedMemory::<[AtomicU64; 3 + SWEEPERS_MAX]>::zeroed() }) else { return };
     let ([taken, done, combers, files_in_hand @ ..], places) = (&*counters, notices.places_used());
@@ -180,7 +188,7 @@ fn sweep(notices: &Notices, work: fn(NodeId), pause: fn(Duration), combs: bool) 
                 while let Some(place) = Some(taken.fetch_add(1, SeqCst)).filter(|place| *place < places) {
                     let (inode, in_hand) = (notices.inode_at(place), &files_in_hand[sweepers - 1]);
                     in_hand.store(inode.map_or(0, |inode| inode.0), SeqCst);
-                    inode.into_iter().for_each(work);
+                    inode.into_iter().for_each(&work);
                     in_hand.store(0, SeqCst);
                     done.fetch_add(1, SeqCst);
                 }
@@ -188,7 +196,11 @@ fn sweep(notices: &Notices, work: fn(NodeId), pause: fn(Duration), combs: bool) 
                 unsafe { libc::_exit(0) }
             }
         }
+        let awaits_seeks = now() < seeks_until && notices.has_seeks();
         pause(BLOCKED_AFTER);
+        if awaits_seeks {
+            moved = now();
+        }
     }
     while let Ok(Some(_)) = rustix::process::wait(WaitOptions::NOHANG) {}
 }
