@@ -411,3 +411,33 @@ sys.exit(any([os.waitpid(seeker, 0)[1] for seeker in seekers]))";
     }
     farm.finish();
 }
+
+/// The node's own `stat` lowers the size, and then sleeps on the page of a `sendfile` whose fill needs the lock.
+#[test]
+fn a_lock_that_has_gone_void_is_given_up_though_a_truncator_sleeps_on_a_page() {
+    let farm = Farm::with(2, Setup { mount_options: vec!["--fence-after", "60s"], ..Setup::default() });
+    farm.shell("echo first >1/file; sync 1/file");
+    let (node, file) = (farm.node(0), File::open(farm.path(0, "file")).unwrap());
+    let other = File::options().write(true).open(farm.path(1, "file")).unwrap();
+    other.set_len(0).unwrap();
+    node.set_failpoints("fuse.fill.after_size hold");
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    let took = std::thread::scope(|scope| {
+        let sender = scope.spawn(|| sendfile(&inlet, &file, Some(&mut 0), 6));
+        node.wait_for_failpoint("fuse.fill.after_size");
+        wait_until("the size to be lowered", || rustix::io::ioctl_fionread(&file) == Ok(0));
+        node.pause();
+        let change = scope.spawn(|| other.set_len(3).unwrap());
+        std::thread::sleep(Duration::from_secs(3));
+        node.resume();
+        let began = Instant::now();
+        std::thread::sleep(Duration::from_secs(1));
+        node.clear_failpoints();
+        change.join().unwrap();
+        assert!(matches!(sender.join().unwrap(), Ok(0 | 3)));
+        began.elapsed()
+    });
+    assert!(took < Duration::from_secs(20), "the file stopped for {took:?}");
+    drop((file, other));
+    farm.finish();
+}

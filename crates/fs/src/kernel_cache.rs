@@ -108,6 +108,11 @@ impl Recall {
         self.lock.as_ref().map_or(0, |(.., inode)| inode.size())
     }
 
+    /// Whether the lock has gone with the lease. No call can then have it until this recall has ended.
+    pub fn is_void(&self) -> bool {
+        self.lock.as_ref().is_some_and(|(locks, key, _)| locks.is_void(*key))
+    }
+
     /// Runs `work`, which may have to wait for calls on the file, and lets those calls have the lock meanwhile.
     /// Returns when they have let go of it. Their answers carry no validity unless the node keeps the lock shared.
     pub async fn serving(&self, work: impl Future<Output = ()>) {

@@ -13,6 +13,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -395,7 +396,7 @@ impl Cache {
             // A truncator may be waiting for a fill, which needs the exclusive lock if the file is mapped.
             if (is_exclusive || !file.is_mapped()) && file.has_truncators() {
                 file.pages().enter(Phase::Draining);
-                recall.serving(self.outlast_truncators(file)).await;
+                recall.serving(Box::pin(self.outlast_truncators_in(file, recall))).await;
             } else if is_exclusive && file.is_being_punched() && now() < give_up {
                 file.pages().enter(Phase::Draining);
                 let punched = file.pages().until(|| !file.is_being_punched());
@@ -416,6 +417,19 @@ impl Cache {
         }
         file.pages.get().inspect(|pages| pages.enter(Phase::Open));
         file.inodes().iter().filter(|_| recall.keep.is_none()).for_each(|inode| inode.size.falls_behind());
+    }
+
+    /// A void lock cannot be lent to a fill. So a truncator that may be asleep on that fill's page is overtaken.
+    async fn outlast_truncators_in(&self, file: &File, recall: &Recall) {
+        let mut outlast = pin!(self.outlast_truncators(file));
+        while timeout(PATIENCE, &mut outlast).await.is_err() {
+            if recall.is_void() {
+                file.inodes()
+                    .iter()
+                    .filter(|it| file.pages().has_fills(it))
+                    .for_each(|it| it.overtake_sleepers());
+            }
+        }
     }
 
     /// Runs `drop`, and then notes which inodes it has left without pages.

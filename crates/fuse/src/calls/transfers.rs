@@ -104,6 +104,7 @@ impl Adapter {
                 }
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
+                failpoint("fuse.fill.after_size").await;
             } else if !is_spoilt {
                 fill.finish();
                 return Ok(Reply::Data(data));
