@@ -361,6 +361,9 @@ fn a_seek_that_waits_for_a_new_mode_finds_no_end_that_a_crash_takes_back() {
     let end = std::thread::scope(|scope| {
         let seeker = scope.spawn(|| rustix::fs::seek(&log, rustix::fs::SeekFrom::End(0)).unwrap());
         node.wait_for_failpoint("fuse.rights.before_store");
+        // The seek stays held while a `stat` stores the mode. Else its own `stat` would put the size right.
+        node.set_failpoints("fuse.rights.before_store hold 1000000");
+        farm.shell("stat 0/log");
         std::io::Write::write_all(&mut appender, b"second\n").unwrap();
         farm.node(1).kill();
         node.clear_failpoints();
