@@ -349,3 +349,98 @@ sys.exit(any([os.waitpid(seeker, 0)[1] for seeker in seekers]))";
     writer.kill();
     farm.finish();
 }
+
+#[test]
+fn a_seek_that_waits_for_a_new_mode_finds_no_end_that_a_crash_takes_back() {
+    let farm = Farm::new(2);
+    farm.shell("echo first >1/log; sync 1/log");
+    let (node, log) = (farm.node(0), File::open(farm.path(0, "log")).unwrap());
+    let mut appender = File::options().append(true).open(farm.path(1, "log")).unwrap();
+    farm.shell("chmod 600 1/log; sync 1/log");
+    node.set_failpoints("fuse.rights.before_store hold");
+    let end = std::thread::scope(|scope| {
+        let seeker = scope.spawn(|| rustix::fs::seek(&log, rustix::fs::SeekFrom::End(0)).unwrap());
+        node.wait_for_failpoint("fuse.rights.before_store");
+        // The seek stays held while a `stat` stores the mode. Else its own `stat` would put the size right.
+        node.set_failpoints("fuse.rights.before_store hold 1000000");
+        farm.shell("stat 0/log");
+        std::io::Write::write_all(&mut appender, b"second\n").unwrap();
+        farm.node(1).kill();
+        node.clear_failpoints();
+        seeker.join().unwrap()
+    });
+    let size = fs::read(node.path("log")).unwrap().len() as u64;
+    assert!(end <= size, "the seek found an end at {end}, in a file of {size} bytes");
+    drop((log, appender));
+    farm.finish();
+}
+
+/// The seekers share a processor with a spinner. Each writes first, so that its seek has to ask the node.
+#[test]
+fn as_a_node_is_killed_no_seek_finds_the_size_that_hides_the_end() {
+    let farm = Farm::new(1);
+    let seeking = "
+import os, sys
+os.sched_setaffinity(0, [min(os.sched_getaffinity(0))])
+parent, seekers = os.getpid(), []
+if os.fork() == 0:
+    while os.getppid() == parent: pass
+    os._exit(0)
+for number in range(16):
+    seekers.append(os.fork())
+    if seekers[-1] == 0:
+        log = os.open(f'{sys.argv[1]}{number}', os.O_WRONLY | os.O_CREAT)
+        os.write(1, b'under way\\n')
+        os.nice(10)
+        try:
+            while os.write(log, b'x') and os.lseek(log, 0, os.SEEK_END) < 1 << 40: pass
+        except OSError: os._exit(0)
+        os._exit(1)
+sys.exit(any([os.waitpid(seeker, 0)[1] for seeker in seekers]))";
+    for _ in 0..4 {
+        let mut seekers = Command::new("python3");
+        seekers.args(["-c", seeking]).arg(farm.path(0, "log"));
+        let seekers = farm.start(seekers);
+        wait_until("every seeker to have its file open", || seekers.log().matches("under way").count() == 16);
+        let log = File::open(farm.path(0, "log0")).unwrap();
+        std::thread::sleep(Duration::from_millis(500));
+        farm.node(0).kill();
+        assert!(seekers.wait().success(), "a seek found an end that the file never had");
+        let (_outlet, inlet) = std::io::pipe().unwrap();
+        let is_hidden = || sendfile(&inlet, &log, Some(&mut (1 << 30)), 1) == Err(Errno::NOTCONN);
+        wait_until("the end to be hidden after all", is_hidden);
+        drop(log);
+        farm.mount(0);
+    }
+    farm.finish();
+}
+
+/// The node's own `stat` lowers the size, and then sleeps on the page of a `sendfile` whose fill needs the lock.
+#[test]
+fn a_lock_that_has_gone_void_is_given_up_though_a_truncator_sleeps_on_a_page() {
+    let farm = Farm::with(2, Setup { mount_options: vec!["--fence-after", "60s"], ..Setup::default() });
+    farm.shell("echo first >1/file; sync 1/file");
+    let (node, file) = (farm.node(0), File::open(farm.path(0, "file")).unwrap());
+    let other = File::options().write(true).open(farm.path(1, "file")).unwrap();
+    other.set_len(0).unwrap();
+    node.set_failpoints("fuse.fill.after_size hold");
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    let took = std::thread::scope(|scope| {
+        let sender = scope.spawn(|| sendfile(&inlet, &file, Some(&mut 0), 6));
+        node.wait_for_failpoint("fuse.fill.after_size");
+        wait_until("the size to be lowered", || rustix::io::ioctl_fionread(&file) == Ok(0));
+        node.pause();
+        let change = scope.spawn(|| other.set_len(3).unwrap());
+        std::thread::sleep(Duration::from_secs(3));
+        node.resume();
+        let began = Instant::now();
+        std::thread::sleep(Duration::from_secs(1));
+        node.clear_failpoints();
+        change.join().unwrap();
+        assert!(matches!(sender.join().unwrap(), Ok(0 | 3)));
+        began.elapsed()
+    });
+    assert!(took < Duration::from_secs(20), "the file stopped for {took:?}");
+    drop((file, other));
+    farm.finish();
+}
