@@ -200,6 +200,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A node that was leaving unmounted its successor](bug-a-node-unmounted-its-successor.md)
 - [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
 - [A read showed a write without the store that had come before it](bug-a-read-showed-a-write-without-an-earlier-store.md)
+- [A reader kept the old end of a file that had been shortened](bug-a-reader-kept-the-old-end.md)
 - [A reader's mappings filled its node's memory](bug-a-readers-mappings-filled-the-node.md)
 - [A refused `fallocate` of a small file did not count as finding the disk full](bug-a-refused-fallocate-did-not-count-as-a-full-disk.md)
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
@@ -227,6 +228,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A test killed a job that was already exiting](bug-a-test-killed-a-job-that-was-already-exiting.md)
 - [A test stopped the owner of the root directory, and waited for it](bug-a-test-stopped-the-owner-of-the-root.md)
 - [A test waited for a node whose mount another namespace held](bug-a-test-waited-for-a-mount-that-a-stranger-held.md)
+- [A truncate left a capability that another node had set](bug-a-truncate-left-a-capability.md)
 - [The write-back of an earlier store undid `utimes`](bug-a-write-back-undid-utimes.md)
 - [A write to a program was not durable for as long as another node was silent](bug-a-write-to-a-program-waited-for-a-silent-node.md)
 - [A request for an advisory lock waited for a dead node whose fence could not be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)
@@ -290,6 +292,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A slow node showed old bytes through a mapping, after another node's write had returned](bug-page-is-filled-without-a-lease.md)
 - [A preemption could return while its victim still had a key](bug-preemption-returns-before-the-key-is-gone.md)
 - [`fs.protected_symlinks`, `_regular` and `_fifos` do nothing](bug-protected-symlinks-do-nothing.md)
+- [Punches in two mapped files stopped both for 10 s](bug-punches-in-two-mapped-files-stopped-both.md)
 - [Before Linux 6.16, a queued page overwrote another node's write](bug-queued-page-overwrote-a-write.md)
 - [A second of read errors on the table of bad sectors stopped every node](bug-read-error-on-bad-sector-table-stops-all.md)
 - [A `read` straight into a shared mapping was lost](bug-read-into-a-mapping-was-lost.md)

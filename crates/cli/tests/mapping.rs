@@ -270,3 +270,34 @@ fn an_fsync_of_any_directory_makes_stores_durable() {
     assert_eq!(fs::read(farm.path(1, "file")).unwrap(), b"nld");
     farm.finish();
 }
+
+/// A job that has punched one file is waited for until it is heard from. Its next fault, in the other file, may sleep on a
+/// page that another job has asked for, and send nothing.
+#[test]
+fn punches_and_faults_in_two_files_do_not_stop_two_nodes() {
+    const BYTES: usize = 7 * PAGE;
+    let (farm, names) = (Farm::new(2), ["left", "right"]);
+    names.iter().for_each(|name| fs::write(farm.path(0, name), [b'x'; BYTES]).unwrap());
+    let began = std::time::Instant::now();
+    let longest = common::in_parallel(6, |job| {
+        let files = names.map(|name| read_write(&farm.path(job % 2, name)));
+        let mappings = files.each_ref().map(|file| Mapping::new(file, BYTES, false));
+        let mut longest = Duration::ZERO;
+        for dice in common::contents(job as u64, 3 << 16).chunks(3).cycle() {
+            let (which, offset, call) =
+                (usize::from(dice[0] % 2), usize::from(dice[1]) * 80, began.elapsed());
+            if call > Duration::from_secs(15) {
+                break;
+            } else if dice[2] % 3 == 0 {
+                let punch = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
+                rustix::fs::fallocate(&files[which], punch, offset as u64, 1000).unwrap();
+            } else {
+                mappings[which].get(offset);
+            }
+            longest = longest.max(began.elapsed() - call);
+        }
+        longest
+    });
+    assert!(longest.iter().all(|it| *it < Duration::from_secs(8)), "the longest calls took {longest:?}");
+    farm.finish();
+}

@@ -97,6 +97,10 @@ impl Fs {
                 locked.acl.take();
             }
             if let Some(size) = change.size {
+                // The kernel would see to that, but it does not hear of those that another node has set.
+                if !locked.lacks_capabilities.get() {
+                    Box::pin(self.drop_capabilities(&locked, space)).await?;
+                }
                 Box::pin(self.resize(&locked, size, space, async |edit| edit.set_attributes(change).await))
                     .await?;
             } else {

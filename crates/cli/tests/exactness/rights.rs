@@ -272,3 +272,17 @@ fn a_program_runs_only_for_those_who_may_execute_it_now() {
     assert_eq!(outcomes, "755\n711\n754\n750\n");
     farm.finish();
 }
+
+/// After an allocation the kernel believes that the file has no privileges left to lose (`S_NOSEC`).
+#[test]
+fn a_truncate_drops_capabilities_that_another_node_has_set() {
+    let (farm, name) = (Farm::new(2), c"security.capability");
+    let file = File::create(farm.path(0, "tool")).unwrap();
+    sys::fallocate(&file, FallocateFlags::empty(), 0, 100).unwrap();
+    let raw_sockets = [0x0200_0001_u32, 1 << 13, 0, 0, 0].map(u32::to_le_bytes).concat();
+    sys::setxattr(farm.path(1, "tool"), name, &raw_sockets, XattrFlags::empty()).unwrap();
+    file.set_len(10).unwrap();
+    assert_eq!(sys::getxattr(farm.path(1, "tool"), name, &mut [0; 32][..]), Err(Errno::NODATA));
+    drop(file);
+    farm.finish();
+}

@@ -400,3 +400,17 @@ fn a_mapping_that_has_outlived_its_descriptor_on_such_a_mount_shows_the_last_pag
     let scene = move || shorten_on_a_detached_mount(Kind::NoHandles, look);
     allmend_env::known_bug("bug-reads-gave-zeros-past-the-end", "the last page", scene);
 }
+
+/// The kernel answers `FIONREAD`, and places a lock that counts from the end, without asking for the size.
+#[test]
+fn a_reader_finds_the_end_where_another_nodes_truncate_has_put_it() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "log"), [b'x'; 1000]).unwrap();
+    let reader = File::open(farm.path(0, "log")).unwrap();
+    assert_eq!(rustix::io::ioctl_fionread(&reader), Ok(1000));
+    read_write(&farm.path(1, "log")).set_len(100).unwrap();
+    // The truncate waits only a second for a node that is slow.
+    wait_until("the new end", || rustix::io::ioctl_fionread(&reader) == Ok(100));
+    drop(reader);
+    farm.finish();
+}

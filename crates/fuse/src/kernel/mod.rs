@@ -82,7 +82,7 @@ pub trait Kernel {
     /// What `thread` is doing just now.
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight>;
 
-    /// False if `thread` is seen to sleep on something else than a page.
+    /// False if `thread` is seen to sleep on something else than a page, or in a fault of its program.
     fn may_wait_for_page(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { true })
     }
