@@ -20,6 +20,10 @@ But a node opens and closes a file that it holds shared without a word to anybod
 - *Telling the keepers of each open and each last close* would add lock messages to an `open` that now sends none. And `close` does not wait for the kernel's `RELEASE`, so a node that is paused just then would still count.
 - *A lock that only a fill of pages takes* would let an overwrite go ahead, but no change of size.
 - *The watchdog* knows which files are open, and drops their pages. But it has no connection to other nodes, and stands still with its machine.
+- *A list of open files in the heartbeat,* like the watermark, would be true only if each first `open` waited for a write to the disk. Otherwise a file that was opened and mapped after the last heartbeat is missing from it.
+  And a sector holds few files, so on a busy node the list could only say "any".
+- *Giving up a file's shared lock at its last close* makes the next `open` or `stat` ask the keepers again. If it is given up only after a while, the write waits as it does now during that while. Neither helps with a file that is open.
+- *Fencing the reader when its lease is void* ends the wait at 0.7 s, but then a pause of that length costs a node its mount and its jobs, for a file that it had only read. A lower `--fence-after` is that choice.
 
 ## Test
 

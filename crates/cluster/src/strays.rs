@@ -123,7 +123,10 @@ async fn is_dead(me: &Registrant, key: ReservationKey) -> bool {
 
 /// Leaves out this node's key, the sentinel, and every key that a slot names. Those in slots must be left
 /// to a recovery, which needs the proof that only its own fence gives.
-async fn without_the_known(me: &Registrant, mut keys: Vec<ReservationKey>) -> Result<Vec<ReservationKey>> {
+pub(crate) async fn without_the_known(
+    me: &Registrant,
+    mut keys: Vec<ReservationKey>,
+) -> Result<Vec<ReservationKey>> {
     if !keys.is_empty() {
         let mut known = BTreeSet::from([me.key, me.views.roster().head.sentinel]);
         let controls = me.controls().await?;

@@ -23,18 +23,19 @@ use std::time::Duration;
 
 use allmend_env::{Alarm, Instant, Task, now, reached, spawn};
 use allmend_format::NodeId;
-use allmend_format::slot::Fencers;
+use allmend_format::slot::{Fencers, Tenant};
 use allmend_format::view::{Roster, State};
 
 use crate::cluster::Node;
 use crate::dark::{self, Darkness};
 use crate::duty::Duty;
 use crate::lag::Lag;
-use crate::registrant::Pace;
+use crate::registrant::{Pace, Registrant, our_keys};
 use crate::ring::Ring;
 use crate::silence::{Port, Silence};
 use crate::slots::Reading;
 use crate::stranded::Stranding;
+use crate::strays::without_the_known;
 use crate::{Result, Stopped, Timing, void};
 
 /// A node that writes this many heartbeats without answering is cut off rather than slow.
@@ -53,7 +54,7 @@ struct Case {
     beats_unanswered: u32,
     /// The last attempt to declare its lease void.
     voiding: Option<Task<()>>,
-    /// Whether somebody had begun to fence it, once this node, as its guardian, has set out to look.
+    /// Whether another member had begun to fence it, once this node, as its guardian, has set out to look.
     has_fencer: Option<Rc<Cell<bool>>>,
     darkness: Rc<Darkness>,
     stranding: Rc<Stranding>,
@@ -273,7 +274,8 @@ impl Watch {
 
     /// Reads the slot of a `ward` that an earlier guardian has voided, once. If that one has left its note there, the
     /// ward has had all its time, and would stop if it woke. A note that the first guardian finds is a tool's, which
-    /// is most likely still at work, and a second fencer would spoil its proof.
+    /// is most likely still at work, and a second fencer would spoil its proof. A later guardian takes a note for a
+    /// tool's if the disk lists a key that no slot names.
     fn look_for_fencer(&mut self, ward: NodeId) {
         let (me, case) = (&self.node.me, self.cases.get_mut(&ward).expect("every ward has a case"));
         if me.views.roster().state(ward) == Some(State::Void)
@@ -282,9 +284,7 @@ impl Watch {
         {
             let has_fencer = case.has_fencer.insert(Rc::default()).clone();
             me.spawn(Rc::clone(me), async move |me| {
-                if let Ok(control) = me.control(ward.slot, Reading::Hint).await {
-                    has_fencer.set(control.tenant_if(ward).is_some_and(|it| it.fencers != Fencers::None));
-                }
+                has_fencer.set(is_ours_to_finish(&me, ward).await.unwrap_or(false));
             });
         }
     }
@@ -331,6 +331,16 @@ impl Watch {
             me.spawn((duty, silence.clone()), async |(duty, silence)| duty.fulfil(silence).await);
         }
     }
+}
+
+/// Whether a fence of `ward` has begun, and has no proof still to come that a tool could be working on.
+async fn is_ours_to_finish(me: &Registrant, ward: NodeId) -> Result<bool> {
+    Ok(match me.control(ward.slot, Reading::Hint).await?.tenant_if(ward) {
+        Some(Tenant { fencers: Fencers::One(_), fenced: false, .. }) => {
+            without_the_known(me, our_keys(&me.disk).await?).await?.is_empty()
+        }
+        tenant => tenant.is_some_and(|it| it.fencers != Fencers::None),
+    })
 }
 
 /// The trusted members whose heartbeats `guardian` reads in a sweep. That is all of them, unless there may

@@ -265,29 +265,45 @@ fn but_the_first_guardian_does_not_spoil_a_slow_fence_by_order() {
 
 #[test]
 fn nor_does_a_later_guardian() {
-    allmend_env::known_bug("bug-a-new-guardian-waited-all-over-again", "the fence was spoilt", || {
-        let is_spoilt = std::sync::Mutex::new(false);
-        simulate(8, async || {
-            let farm = Farm::start(4, 3).await;
-            farm.disk.set_faults(Faults { refuses_resets: true, ..Faults::default() });
-            let (victim, tool, other) =
-                (farm.node(0).me(), Host::new("tool", [10, 9, 9, 9].into()), farm.clone());
-            farm.host(0).pause();
-            let _order = tool
-                .spawn(async move { fence_by_order(&other.connect().await, &other.superblock, "n0").await });
-            while farm.control(victim.slot).tenant.unwrap().fencers == Fencers::None {
-                sleep(std::time::Duration::from_micros(10)).await;
-            }
-            tool.pause();
-            sleep(ms(1000)).await;
-            // With some seeds this is the guardian.
-            farm.latest(pick(&[1, 2])).begin_unmount();
-            sleep(ms(1500)).await;
-            tool.resume();
-            sleep(ms(30_000)).await;
-            *is_spoilt.lock().unwrap() |= farm.replays_of(victim).is_empty();
-        });
-        assert!(!is_spoilt.into_inner().unwrap(), "the fence was spoilt");
+    simulate(8, async || {
+        let farm = Farm::start(4, 3).await;
+        farm.disk.set_faults(Faults { refuses_resets: true, ..Faults::default() });
+        let (victim, tool, other) =
+            (farm.node(0).me(), Host::new("tool", [10, 9, 9, 9].into()), farm.clone());
+        farm.host(0).pause();
+        let _order =
+            tool.spawn(async move { fence_by_order(&other.connect().await, &other.superblock, "n0").await });
+        while farm.control(victim.slot).tenant.unwrap().fencers == Fencers::None {
+            sleep(std::time::Duration::from_micros(10)).await;
+        }
+        tool.pause();
+        sleep(ms(1000)).await;
+        // With some seeds this is the guardian.
+        farm.latest(pick(&[1, 2])).begin_unmount();
+        sleep(ms(1500)).await;
+        tool.resume();
+        sleep(ms(30_000)).await;
+        assert!(!farm.replays_of(victim).is_empty(), "the fence was spoilt");
+    });
+}
+
+#[test]
+fn but_it_takes_over_from_a_tool_that_has_died_in_its_fence() {
+    simulate(8, async || {
+        let farm = Farm::start(4, 3).await;
+        let (victim, tool, other) =
+            (farm.node(0).me(), Host::new("tool", [10, 9, 9, 9].into()), farm.clone());
+        farm.host(0).pause();
+        let _order =
+            tool.spawn(async move { fence_by_order(&other.connect().await, &other.superblock, "n0").await });
+        while farm.control(victim.slot).tenant.unwrap().fencers == Fencers::None {
+            sleep(std::time::Duration::from_micros(10)).await;
+        }
+        tool.kill();
+        sleep(ms(1000)).await;
+        farm.latest(pick(&[1, 2])).begin_unmount();
+        let took = until("it is replayed", || !farm.replays_of(victim).is_empty()).await;
+        assert!(took < ms(6000), "it took {took:?}");
     });
 }
 
