@@ -95,8 +95,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [A read from another volume into a shared mapping is lost](bug-a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bug-a-rename-between-two-links-can-be-refused.md)
-- [After a short cut from the disk, one file stopped for 30 s on all nodes](bug-a-short-cut-from-the-disk-stops-a-file-for-30-s.md)
-- [A size was raised under a seek](bug-a-size-was-raised-under-a-seek.md)
 - [A store past the end of a file enters it when its node extends it](bug-a-store-past-the-end-entered-the-file.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
 - [An open file was judged by its old mode, in a stall](bug-an-open-file-was-judged-by-its-old-mode.md)
@@ -210,8 +208,10 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [After a restart on a full thin disk, every change hung for good](bug-a-restart-on-a-full-thin-disk-hung.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
+- [After a short cut from the disk, one file stopped for 30 s on all nodes](bug-a-short-cut-from-the-disk-stops-a-file-for-30-s.md)
 - [A short pool forced a checkpoint, though the volume had room](bug-a-short-pool-forced-a-checkpoint.md)
 - [A node that was dead, paused, cut off or gone served old bytes](bug-a-silent-nodes-pages-stayed.md)
+- [A size was raised under a seek](bug-a-size-was-raised-under-a-seek.md)
 - [A thread that slept in the middle of lowering a size erased a later store](bug-a-sleeping-truncator-erased-a-store.md)
 - [On a slow node `..` led to a moved directory's old parent](bug-a-slow-node-follows-a-moved-directory-late.md)
 - [A low `--unmap-rate` kept a thin disk full after everything was deleted](bug-a-slow-round-of-unmapping-kept-a-disk-full.md)

@@ -1,19 +1,23 @@
 # A size was raised under a seek
 
-**Open.**
-
 ## How it showed
 
 Found by the simulator. In seed 61267610 `SEEK_END` gave a size from before another node's truncate, which had returned. In seed 61175948 it gave the end of another node's write that was not yet durable. That node died, and the size went back.
 
 ## Cause
 
-Probably this. `getattr` (`fuse/src/calls/attributes.rs`) checks a seek's size, and then waits while a new mode or owner is stored. Only afterwards does it note the seek (`sought_by`), so a raise of the kernel's size gets in between.
+A seek reads the kernel's size when its thread next runs, so other nodes' announcements wait for it. They got past in two ways:
 
-## What was tried
+- `getattr` checked the size, and then waited while a new mode or owner was stored. The lock could go meanwhile, and the seek was noted only afterwards.
+- An announcement waited only for the seeks that had been answered when it began. This was found by reading.
 
-Nothing yet.
+## Fix
+
+After a wait for the mode, the size is checked again, in the turn of the reply. The kernel is made to discard that reply.
+An announcement looks for seeks once more just before it raises the size.
 
 ## Test
 
-There is none in CI. The seeds repeat on `e2fdc14`, with `allmend-sim --syscalls --replay`.
+`a_seek_that_waits_for_a_new_mode_finds_no_end_that_a_crash_takes_back`, in `crates/cli/tests/stale_pages.rs`, and
+`an_old_announcement_also_waits_for_a_seek_that_is_answered_while_it_waits`, in `crates/fuse/src/cache/size/tests.rs`.
+The two seeds repeat only on `e2fdc14`, and were not run with the fix.

@@ -1,11 +1,11 @@
 #!/usr/bin/env python3
 # Programs seek to the end of a small log while their node is killed. Each must get a true size or an error.
-# As root: ALLMEND=... ./this KILL|TERM [SECONDS]     TERM is the control. Exit 1: the bug is there.
+# As root: ALLMEND=... ./this starved|busy [SECONDS]     If starved, they get next to no processor for 12 s. The other is the control. Exit 1: the bug is there.
 import os, shutil, signal, subprocess, sys, tempfile, time
 if os.getpid() != 1:  # Start again in namespaces of our own. Every process and mount ends with them.
     os.execvp("unshare", ["unshare", "-mnpf", "--mount-proc", "--kill-child", sys.executable, "-u", *sys.argv])
 subprocess.run("ip link set lo up", shell=True, check=True)
-how, until, wrong, rounds, struck = signal.Signals["SIG" + sys.argv[1]], time.time() + int((sys.argv + [40])[2]), 0, 0, 0
+how, until, wrong, rounds, struck = sys.argv[1], time.time() + int((sys.argv + [40])[2]), 0, 0, 0
 def child(work):
     if pid := os.fork(): return pid
     try: work()
@@ -30,10 +30,16 @@ while time.time() < until and not wrong:
     open(f"{top}/mnt/1/log", "w").write("x")
     writer, seekers = child(append), [child(seek) for _ in range(32)]
     time.sleep(0.5)
-    os.kill(int(open(f"{top}/pid/node0").read()), how)
+    if how == "starved":
+        for pid in seekers: os.sched_setscheduler(pid, os.SCHED_IDLE, os.sched_param(0))
+    hogs = [child(spin) for _ in range(32 * (how == "starved"))]
+    time.sleep(0.2)
+    os.kill(int(open(f"{top}/pid/node0").read()), signal.SIGKILL)
+    time.sleep(12 * bool(hogs))
+    for pid in hogs: os.kill(pid, 9)
     found = sum(os.waitpid(pid, 0)[1] == 256 for pid in seekers)
     wrong, rounds, struck = wrong + found, rounds + 1, struck + bool(found)
     os.kill(writer, 9), up.terminate(), up.wait(), shutil.rmtree(top, ignore_errors=True)
 os.kill(spinner, 9)
-print(f"{how.name}: {wrong} of {32 * rounds} seekers found 2^62, in {struck} of {rounds} rounds")
+print(f"{how}: {wrong} of {32 * rounds} seekers found 2^62, in {struck} of {rounds} rounds")
 sys.exit(int(bool(wrong)))
