@@ -39,12 +39,16 @@ Rows 13 and 14 are in none of the counts below, nor are the aimed runs for rows 
 
 ### Row 14 is the checker's mistake
 
-Each lost change was unconfirmed, had been read on no other node, and was made within 0.2 s of its node's death or pause. `model.py` is wrong in two ways, and has not been mended:
+Each lost change was unconfirmed, had been read on no other node, and was made within 0.2 s of its node's death or pause. `model.py` was wrong in two ways:
 
 - In three files, it read on the writer's own node, which died between that read and the test of whether it was dead. `read` then takes what it saw for the state after the crash, and so for durable.
   In each record that verdict comes just before the mount's `ENOTCONN`.
 - In the fourth, a node died between that test and an append on another node, with no read between them. The append went to the true end, which the crash had moved back. The model expects it at the old end, and allows only the *last* changes to be lost.
   That explains the size that was read. The bytes were not kept, and so were not compared.
+
+Both have been mended since. What a read shows after a crash counts as durable only if the reader's node still answers afterwards, and once that node's own changes are synced.
+And if a node is found dead just after the next change on another, its last changes may be lost beneath that one change, which a read then follows. Their loss is timed like any other.
+A store that loses its page in that same race would still be blamed for its `EFAULT`. That has not been seen.
 
 ## What has changed since e2fdc14
 

@@ -3,13 +3,14 @@
     model.py RECORD NAME MOUNT...
 
 A change is *pending* until it has been confirmed, or read on another node. If a mount that has pending changes dies, the file must be as
-some first part of them left it, but for sectors that were overwritten. SIGTERM ends it after its next read.
+some first part of them left it, but for sectors that were overwritten. A change on another node that raced that death may have come on top.
+SIGTERM ends it after its next read.
 """
-import collections, ctypes, errno, json, mmap, os, random, signal, sys, time
+import collections, ctypes, errno, functools, json, mmap, os, random, signal, sys, time
 import jobs, trials
 
 SECTOR, LIMIT = 512, 1 << 20
-Change = collections.namedtuple("Change", "kind at end data mount returned")
+Change = collections.namedtuple("Change", "kind at end data mount returned has_raced is_lost", defaults=[False, False])
 now, pick, chance = time.monotonic, random.choice, jobs.chance
 
 
@@ -19,13 +20,13 @@ def brief(changes): return [(c.kind, c.at, c.end, c.mount.node, c.returned) for 
 
 
 def size_after(size, c):
-    return c.at if c.kind == "truncate" else size if c.kind in ("punch", "reserve") else max(size, c.end)
+    return c.at if c.kind == "truncate" else size if c.is_lost or c.kind in ("punch", "reserve") else max(size, c.end)
 
 
 def apply(content, c):
     size = size_after(len(content), c)
     content = content[:size].ljust(size, b"\0")
-    return content if c.data is None else (content[:c.at] + c.data + content[c.end:])[:size]
+    return content if c.data is None or c.is_lost else (content[:c.at] + c.data + content[c.end:])[:size]
 
 
 def explains(base, changes, seen):
@@ -41,12 +42,23 @@ def explains(base, changes, seen):
             def put(world, start):
                 first = max(c.at, at) - at
                 return bytes(data[i - first] if data and first <= i < first + len(data) and at + i >= start else byte for i, byte in enumerate(world))
-            if k < done:
+            if k < done and not c.is_lost:
                 size = min(SECTOR, max(0, len(states[k + 1]) - at))
                 worlds = {put(w[:size].ljust(size, b"\0"), start) for w in worlds for start in [0] + [len(states[k])] * is_write}
             elif is_write: worlds |= {put(w, 0) for w in worlds}
         return part(seen) in worlds
     return any(len(seen) == len(states[done]) and all(sector(done, at) for at in range(0, len(seen), SECTOR)) for done in range(len(states)))
+
+
+def histories(base, changes):
+    """The changes as they were made. If the last raced the death of the node before it, also with ever more of that node's lost beneath it."""
+    yield changes
+    *earlier, last = changes
+    for k in reversed(range(len(earlier) * last.has_raced)):
+        if earlier[k].mount.node != earlier[-1].mount.node: return
+        size = functools.reduce(size_after, earlier[:k], len(base))
+        moved = last._replace(at=size, end=size + len(last.data)) if last.kind in APPENDS else last
+        yield [*earlier[:k], *(c._replace(is_lost=True) for c in earlier[k:]), moved]
 
 
 class Mount:
@@ -84,7 +96,7 @@ WRITES = dict(write=lambda m, at, data: os.pwrite(m.fd, data, at), direct=lambda
               append=lambda m, at, data: os.write(m.append, data), flag=lambda m, at, data: os.pwritev(m.fd, [data], 0, os.RWF_APPEND),
               copy=lambda m, at, data: (os.lseek(m.fd, at, 0), os.sendfile(m.fd, staged(data), 0, len(data)))[1],
               dsync=lambda m, at, data: os.pwrite(m.dsync, data, at), store=lambda m, at, data: os.preadv(staged(data), [m.view[at:at + len(data)]], 0))
-MODES = dict(allocate=0, reserve=1, punch=3, zero=16)
+APPENDS, MODES = ("append", "flag"), dict(allocate=0, reserve=1, punch=3, zero=16)
 
 
 def somewhere(size): return min(LIMIT, max(0, pick([0, size, size, random.randint(0, size), random.randint(0, size), random.randint(0, size), size + length()]) // (unit := pick([1, 1, 512, 512 if is_small else 4096])) * unit))
@@ -95,24 +107,26 @@ def change(mount, size):
     """Makes one change, and says whether it was confirmed."""
     kind, at, count = pick([*WRITES, "write", "write", "store", *MODES, "punch", "truncate", "truncate"]), somewhere(size), length()
     if is_small and size > 9000: kind, at = "truncate", pick([0, at // 4])
-    if kind in ("append", "flag"): kind, at = (kind, size) if size < LIMIT else ("truncate", at // 8)
+    if kind in APPENDS: kind, at = (kind, size) if size < LIMIT else ("truncate", at // 8)
     if kind == "store": kind, count = (kind, min(count, size - at)) if is_mapped and at < size else ("write", count)
     if kind == "copy": count = min(count, 32768)  # A longer one is several writes.
     if kind == "direct": at, count = at // 4096 * 4096, -(-count // 4096) * 4096
     data = random.randbytes(count) if kind in WRITES else bytes(count) if kind in ("punch", "zero") else None
+    before = pending[-1].mount if pending else mount
     pending.append(Change(kind, at, at + count, data, mount, None))
-    if kind in WRITES:
-        if WRITES[kind](mount, at, data) != count: raise OSError(errno.EIO, "a short write")
-    elif kind in MODES: trials.fallocate(mount.fd, MODES[kind], at, count)
-    else: os.ftruncate(mount.fd, at)
-    pending[-1] = pending[-1]._replace(returned=now())
+    try:
+        if kind in WRITES:
+            if WRITES[kind](mount, at, data) != count: raise OSError(errno.EIO, "a short write")
+        elif kind in MODES: trials.fallocate(mount.fd, MODES[kind], at, count)
+        else: os.ftruncate(mount.fd, at)
+        pending[-1] = pending[-1]._replace(returned=now())
+    finally:  # A read on that node would make this change durable, so it is only asked whether it lives.
+        if before.node != mount.node and (not before.fds or trials.refusal(os.fstatvfs, before.fd)): pending[-1] = pending[-1]._replace(has_raced=True)
     return kind == "dsync" and len(pending) == 1
 
 
-def latest(count=None):
-    content = base
-    for c in pending[:count]: content = apply(content, c)
-    return content
+def after(changes): return functools.reduce(apply, changes, base)
+def latest(): return after(pending)
 
 
 def settle(content):
@@ -129,7 +143,7 @@ def read(mount):
     except OSError as error: early = str(error)
     seen = os.pread(mount.fd, 2 * LIMIT, 0)
     os.fstatvfs(mount.fd)  # A read that its node's end cuts short is no answer.
-    has_crashed, is_own = any(c.mount.is_dead() for c in pending), any(c.mount.node == mount.node for c in pending)
+    has_crashed, is_own = any(c.has_raced or c.mount.is_dead() for c in pending), any(c.mount.node == mount.node for c in pending)
     def evidence(got):
         if not isinstance(got, bytes): return dict(got=got, size=len(wanted), node=mount.node, pending=brief(pending), past=past)
         wrong = [] if got == wanted else [i for i, (a, b) in enumerate(zip(got, wanted)) if a != b]
@@ -138,22 +152,26 @@ def read(mount):
         observe("B9 C2 A2 N8" + " B1 D5" * (not pending), seen == wanted, "a read is wrong", **evidence(seen))
         observe("B9 " + dict(seek="C3", fstat="C3", sendfile="C4", direct="C2", mmap="C5")[way], early == (len(wanted) if way in ("seek", "fstat") else wanted), f"a look by {way} is wrong", **evidence(early))
     else:
-        ok = seen == wanted or explains(base, pending, seen)
+        history = ok = next((h for h in histories(base, pending) if seen == wanted or explains(base, h, seen)), None)
         observe("B1 B2 B3 A1 A2" + " A3" * any(c.kind in WRITES for c in pending), ok, "no crash leaves this", base=len(base), **evidence(seen))
-        if ok and seen != wanted:
-            first = next(pending[k] for k in reversed(range(len(pending))) if explains(latest(k), pending[k:], seen))
+        lost = [c for c in history or [] if c.is_lost][:1]
+        if ok and seen != after(history): lost.append(next(history[k] for k in reversed(range(len(history))) if explains(after(history[:k]), history[k:], seen)))
+        for first in lost:
             if first.returned: emit("lost", node=first.mount.node, returned=first.returned, change=brief([first]), file=name)
+        # What was seen is durable only if this node has outlived the crash, and has no pending change of its own.
+        (os.fsync if any(c.mount.node == mount.node and not c.mount.is_dead() for c in pending) else os.fstatvfs)(mount.fd)
     if has_crashed or not is_own or seen != wanted: settle(seen)
     return has_crashed or not is_own
 
 
 def turn(mount):
     """A few changes on one node. After a failure, and now and then, a read comes first."""
-    if is_ending or any(not c.returned or c.mount.is_dead() for c in pending) or chance(0.7) or len(pending) > 8:
+    if is_ending or any(not c.returned or c.has_raced or c.mount.is_dead() for c in pending) or chance(0.7) or len(pending) > 8:
         read(mount)
         if is_ending: sys.exit()
     for _ in range(pick([0, 1, 2, 4, 6])):
         if change(mount, len(latest())): settle(latest())
+        elif pending[-1].has_raced: return
         time.sleep(pick([0, 0, 0.002, 0.03]))
     if chance(0.25) or len(pending) > 8:
         how = pick([os.fsync, os.fdatasync] + [lambda fd: os.close(os.dup(fd))] * all(c.mount is mount for c in pending))
