@@ -10,6 +10,8 @@ that the kernel hands to a FUSE server without saying so (set-ID bits on `falloc
 - `mount -o remount` on a FUSE mount goes to a helper that tries to start the daemon again, unless the type has a helper of its own. The
   package now has one; pjdfstest runs without the package, and so with `mount -i`.
 - fio's second pass failed on an unaligned job. That job leaves its file short of `size`, so fio laid it out anew. It now sets the size first.
+- stress-ng hung while any mount on the machine was stopped, since six of its stressors call `sync`. The test now gives it a `sync` that visits only
+  the test's own mounts and [their relays](bug-syncfs-makes-nothing-durable.md).
 
 One that looked like a flaky test was ours: `open::etxtbsy` failed in 3 runs of 150, and in none of 150 on tmpfs. After the fix, none of 300.
 

@@ -140,6 +140,29 @@ fn what_fio_writes_on_one_node_it_verifies_there_and_on_another() {
     farm.finish();
 }
 
+/// Stands in for libc's `sync`, which visits every file system of the machine, and so waits for any stranger's that is
+/// stopped. This one visits the `ROOTS`. It opens them first, since a stressor may use up its descriptors.
+const OWN_SYNC: &str = r#"
+    #define _GNU_SOURCE
+    #include <fcntl.h>
+    #include <stdio.h>
+    #include <stdlib.h>
+    #include <unistd.h>
+
+    static const char *roots[] = {ROOTS};
+    enum { COUNT = sizeof roots / sizeof *roots };
+    static int fds[COUNT];
+
+    __attribute__((constructor)) static void open_roots(void) {
+        for (int i = 0; i < COUNT; i++)
+            if ((fds[i] = open(roots[i], O_RDONLY | O_CLOEXEC)) < 0) perror("own sync: open failed"), exit(1);
+    }
+
+    void sync(void) {
+        for (int i = 0; i < COUNT; i++) syncfs(fds[i]);
+    }
+"#;
+
 #[test]
 fn stress_ng_s_file_stressors_leave_a_clean_volume() {
     const STRESSORS: [&str; 2] = [
@@ -149,12 +172,21 @@ fn stress_ng_s_file_stressors_leave_a_clean_volume() {
     const SIZES: &str = "--chdir-dirs 256 --dirdeep-inodes 2000 --copy-file-bytes 128m --fallocate-bytes 16m \
         --hdd-bytes 16m --iomix-bytes 16m --mmap-file --mmap-bytes 4m --msync-bytes 4m --sync-file-bytes 16m";
     let farm = Farm::new(2);
-    farm.shell("mkdir -m 777 0/stress");
+    // All that a `sync` would visit of this farm: each node's mount, and its relay.
+    let roots_of = |node| [Some(farm.path(node, "")), farm.node(node).relay().map(|relay| relay.0)];
+    let roots = (0..2).flat_map(roots_of).flatten();
+    let roots: String = roots.map(|root| format!("{root:?},")).collect();
+    fs::write(farm.dir().join("sync.c"), OWN_SYNC.replace("ROOTS", &roots)).unwrap();
+    // The farm's own directory may be mounted `noexec`.
+    let built = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let library = built.path().join("sync.so").display().to_string();
+    farm.shell(&format!("gcc -shared -fPIC -o '{library}' ../sync.c; mkdir -m 777 0/stress"));
     for batch in STRESSORS.iter().flat_map(|line| line.split(' ')).collect::<Vec<_>>().chunks(6) {
         let stressors: String = batch.iter().map(|name| format!(" --{name} 1")).collect();
         in_parallel(2, |node| {
             let report = farm.shell(&format!(
-                "stress-ng --temp-path {node}/stress --timeout 2 --verify {SIZES} {stressors}"
+                "LD_PRELOAD='{library}' stress-ng --temp-path {node}/stress \
+                    --timeout 2 --verify {SIZES} {stressors}"
             ));
             assert!(!report.contains("fail"), "{report}");
         });

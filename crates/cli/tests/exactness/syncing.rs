@@ -3,13 +3,11 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::mem::ManuallyDrop;
-use std::path::PathBuf;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use allmend_env::{known_race, skipped};
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::common::{Farm, Node, contents, wait_until};
 
@@ -42,17 +40,6 @@ fn what_was_done_before_syncfs_survives_its_node() {
     });
 }
 
-/// A path to the root of the node's relay for `sync`, and the number of its loop device.
-fn relay_of(node: &Node) -> (PathBuf, u32) {
-    let mut files =
-        fs::read_dir(format!("/proc/{}/fd", node.pid())).unwrap().flatten().map(|file| file.path());
-    let as_relay = |path: PathBuf| {
-        let it = statx(CWD, &path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-        (it.stx_dev_major == 7 && it.stx_ino == 1).then_some((path, it.stx_dev_minor))
-    };
-    files.find_map(as_relay).expect("the node has a relay")
-}
-
 fn can_have_a_relay() -> bool {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
     let version: Vec<u32> = release.split(['.', '-']).map_while(|part| part.parse().ok()).take(2).collect();
@@ -79,7 +66,7 @@ fn sync_waits_until_all_is_durable_or_its_caller_is_killed() {
     fs::create_dir(node.path("dir")).unwrap();
     let start_sync = || {
         let mut command = Command::new("sync");
-        command.arg("--file-system").arg(relay_of(&node).0);
+        command.arg("--file-system").arg(node.relay().expect("the node has a relay").0);
         let sync = farm.start(command);
         sleep(Duration::from_millis(500));
         assert!(sync.exit_status().is_none(), "sync has not waited: {}", sync.log());
@@ -104,7 +91,8 @@ fn the_loop_device_for_sync_ends_with_its_node() {
     let ends: [fn(&Node); 2] = [|node| node.kill(), Node::leave];
     for (index, end) in ends.into_iter().enumerate() {
         // Another node may take the device at once. Each use of it has a new number.
-        let number = format!("/sys/dev/block/7:{}/diskseq", relay_of(&farm.node(index)).1);
+        let (_, device) = farm.node(index).relay().expect("the node has a relay");
+        let number = format!("/sys/dev/block/7:{device}/diskseq");
         let first = Some(fs::read(&number).unwrap());
         end(&farm.node(index));
         wait_until("the loop device to be free", || fs::read(&number).ok() != first);
