@@ -1,7 +1,9 @@
 //! Stores to a mapping are not overlooked while the kernel has them, and wait for no other file on their way to the disk.
 
 use std::fs::{self, File};
+use std::io::{Read, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::{Command, Stdio};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -68,8 +70,54 @@ fn stores_become_durable_while_another_node_has_yet_to_hear_that_their_file_has_
     farm.finish();
 }
 
+/// Makes and maps the files that it is given. For each byte of input it stores to the file of that index, and answers.
+const STORER: &str = "
+import mmap, os, sys
+def mapped(path):
+    fd = os.open(path, os.O_RDWR | os.O_CREAT)
+    os.write(fd, bytes(8192)), os.fsync(fd)
+    return mmap.mmap(fd, 8192)
+mappings = [mapped(path) for path in sys.argv[1:]]
+assert not any(mapping[0] for mapping in mappings)
+while os.write(1, b'.') and (index := os.read(0, 1)):
+    mappings[index[0]][0] += 1
+";
+
+/// The files are another process's. Each child of this one, by whichever test, would close and unmap them as it starts,
+/// and that is the known bug of the next test.
 #[test]
 fn stores_are_saved_while_those_to_another_file_are_held_up() {
+    let farm = Farm::new(1);
+    let (node, [held, free]) = (farm.node(0), [0, 1]);
+    let mut python = Command::new("python3");
+    python.args(["-c", STORER]).args([node.path("held"), node.path("free")]);
+    let mut storer = python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+    let (mut orders, mut answers) = (storer.stdin.take().unwrap(), storer.stdout.take().unwrap());
+    answers.read_exact(&mut [0]).unwrap();
+    farm.shell("mkdir 0/dir; ln 0/held 0/dir/link");
+    // This call keeps the file's lock, as one does that waits for a silent node's directory.
+    node.set_failpoints("fs.unlink.before_commit hold");
+    let mut is_sent = |file: u8| {
+        let writes = node.counter("/fuse/calls/write");
+        orders.write_all(&[file]).and_then(|()| answers.read_exact(&mut [0])).is_ok()
+            && comes_true(|| node.counter("/fuse/calls/write") > writes)
+    };
+    let were_sent = thread::scope(|scope| {
+        scope.spawn(|| fs::remove_file(node.path("dir/link")).unwrap());
+        node.wait_for_failpoint("fs.unlink.before_commit");
+        let were_sent = [held, free, free, free].into_iter().all(&mut is_sent);
+        node.clear_failpoints();
+        were_sent
+    });
+    drop(orders);
+    assert!(storer.wait().unwrap().success());
+    assert!(were_sent, "a store has stayed in the kernel");
+    assert_eq!(["held", "free"].map(|name| fs::read(node.path(name)).unwrap()[0]), [1, 3]);
+    farm.finish();
+}
+
+#[test]
+fn stores_are_saved_while_a_close_of_another_file_is_held_up() {
     let bug = "bug-one-file-stopped-the-saving-of-stores";
     allmend_env::known_race(bug, "a store has stayed in the kernel", store_beside_a_file_that_is_held_up);
 }
