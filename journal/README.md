@@ -168,6 +168,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A disk that was put back to a snapshot under a live node was destroyed](bug-a-disk-was-put-back-under-a-live-node.md)
 - [A node that waited for a held write of its own recovered nobody](bug-a-draining-guardian-recovered-nobody.md)
 - [A fence missed a write that its victim was draining](bug-a-fence-missed-a-write-that-its-victim-was-draining.md)
+- [A node that knew of its fence did not stop until it had the disk back](bug-a-fenced-node-waited-for-the-disk-to-stop.md)
 - [A fenced node's counters showed under its fencer's address](bug-a-fenced-nodes-counters-moved-to-its-fencer.md)
 - [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
 - [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)

@@ -46,7 +46,7 @@ with the fix. It kept its course up to the fault, and passed.
 | 61008469 | Undecided. | The search gave up, so the history may be right or wrong. | [Known](bug-the-search-gives-up-on-a-right-history.md); not traced |
 | 60026892 | A false `ENOSPC`. | A wait for a deleted file's lock was given up between two rounds. | [New; mended](bug-a-suspicion-between-two-rounds-said-enospc.md) |
 
-The first campaign went on to 300,000 seeds, and nine more failed. None has been run on later code. The second was stopped after 200,000, with no further failure.
+The first campaign went on to 300,000 seeds, and nine more failed. Only 61201839 has been run again, with its fix. The second was stopped after 200,000, with no further failure.
 
 | Seeds | What failed |
 |---|---|
@@ -54,7 +54,7 @@ The first campaign went on to 300,000 seeds, and nine more failed. None has been
 | 61279987, 61281373 | [An open file was judged by its old mode](bug-an-open-file-was-judged-by-its-old-mode.md). New, and open. |
 | 61240203, 61277779 | A `splice` said `EIO` after 11 s. [Known, and open](bug-fill-waits-for-a-truncate-that-waits-for-it.md). |
 | 61291783 | A mapping gave zeros past the end, as in 61036724. Presumably mended with that. |
-| 61201839 | A `chmod` said `EIO` on a node that had just been fenced, as it may. A failover put off the node's stop for longer than the check waits. |
+| 61201839 | A `chmod` said `EIO` on a node that had just been fenced, as it may. [A failover put off the node's stop](bug-a-fenced-node-waited-for-the-disk-to-stop.md). New; mended. |
 | 61207818 | Undecided. |
 
 ## What was tried

@@ -12,6 +12,7 @@ use allmend_format::slot::{Heartbeat, Writer};
 use allmend_format::view::lobby_sector;
 use allmend_format::{InSector, NodeId, SECTOR_BYTES, Sector, Slot};
 use bytes::Bytes;
+use futures::TryFutureExt;
 use futures::future::try_join_all;
 
 use crate::read_errors::{MEMBER_PATIENCE, Patience};
@@ -32,7 +33,13 @@ impl Registrant {
         let (mut alarm, mut complaint, mut patience) = (Alarm::default(), None, None);
         loop {
             let started = now();
-            let (beat, poll) = tokio::join!(biased; self.beat(), self.views.poll());
+            // A node that knows of its fence is refused without a path to the disk, while the poll would wait for one.
+            let beat = self.beat().inspect_err(|error| {
+                if matches!(error, Error::Disk(allmend_device::Error::Fenced)) {
+                    self.stop(Stopped::Fenced);
+                }
+            });
+            let (beat, poll) = tokio::join!(biased; beat, self.views.poll());
             match poll {
                 // No death can be dealt with any more, so every call would sooner or later wait for ever.
                 Err(error @ Error::Unreadable(_)) => {
@@ -46,7 +53,7 @@ impl Registrant {
                 _ => patience = None,
             }
             match beat {
-                Err(Error::Disk(allmend_device::Error::Fenced)) => return self.stop(Stopped::Fenced),
+                Err(Error::Disk(allmend_device::Error::Fenced)) => return,
                 Err(error @ Error::Disk(allmend_device::Error::Closed)) => {
                     return self.stop(Stopped::Failed(error.to_string()));
                 }

@@ -171,15 +171,20 @@ impl Mount {
         self.fs().is_some_and(|fs| self.host.now() < fs.cluster().lease_end())
     }
 
+    /// Whether the disk has sessions of this mount's, and no registration for any.
+    pub fn is_fenced(&self, farm: &Farm) -> bool {
+        let (name, sessions) = (self.initiator(), farm.disk.report().initiators);
+        let mut own = sessions.iter().filter(|session| session.name == name).peekable();
+        own.peek().is_some() && own.all(|session| !session.registered)
+    }
+
     /// Waits for as long as the node may take to stop, after a call of its has failed.
     ///
     /// That is a moment, unless the disk has no registration of its any more. Then any command may be the first to be
     /// refused, but the node stops only when its next heartbeat is.
     pub async fn give_time_to_stop(&self, farm: &Farm) {
         const MOMENT: Duration = Duration::from_millis(10);
-        let (name, sessions) = (self.initiator(), farm.disk.report().initiators);
-        let mut own = sessions.iter().filter(|session| session.name == name).peekable();
-        let is_fenced = own.peek().is_some() && own.all(|session| !session.registered);
+        let is_fenced = self.is_fenced(farm);
         let mut left = if is_fenced { allmend_cluster::Timing::default().beat } else { Duration::ZERO };
         sleep(MOMENT).await;
         while !left.is_zero() && self.fs().is_some_and(|fs| fs.cluster().why_stopped().is_none()) {

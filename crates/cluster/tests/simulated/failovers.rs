@@ -692,3 +692,23 @@ fn a_farm_that_dies_with_a_full_table_of_registrations_can_mount_again() {
         assert_eq!(farm.replays.borrow().len(), 4);
     });
 }
+
+#[test]
+fn a_node_that_has_learnt_of_its_fence_stops_though_it_then_loses_the_disk() {
+    simulate(8, async || {
+        let farm = Farm::format_array(8, 2).await;
+        // The tenant would stop the node itself, when its next write is refused.
+        farm.chatter.set(Some(ms(60_000)));
+        farm.mount_all(0..1).await;
+        sleep(ms(500 + random() % 100)).await;
+        let (node, host, disk) = (farm.node(0), farm.host(0), farm.disk.host());
+        let (writer, offset) = (node.disk().clone(), farm.superblock.journal_area(node.me().slot).end - 512);
+        let _writing = host.spawn(async move {
+            while writer.write(offset, vec![0; SECTOR_BYTES].into()).await.is_ok() {}
+            sim::cut(host, disk);
+        });
+        fence_by_order(&farm.connect().await, &farm.superblock, "n0").await.unwrap();
+        let took = until("it stops", || node.why_stopped().is_some()).await;
+        assert!(took < ms(200), "it took {took:?}");
+    });
+}

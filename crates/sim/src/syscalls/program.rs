@@ -501,7 +501,10 @@ impl Program {
         mount.fs().inspect(|fs| farm.note_burials(fs));
 
         let (ended, had_lease) = (farm.history.now(), had_lease && mount.has_lease());
-        if matches!(result, Err(Errno::IO)) && !machine.has_stopped() {
+        // `SIGBUS` is a mapping's only way to fail.
+        let has_failed = matches!(result, Err(Errno::IO))
+            || matches!(result, Ok(Answer::BusError)) && mount.is_fenced(farm);
+        if has_failed && !machine.has_stopped() {
             mount.give_time_to_stop(farm).await;
         }
         let trail = process.take_trail();
