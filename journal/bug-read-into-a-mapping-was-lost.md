@@ -8,7 +8,7 @@ A node read into its mapping of a file and called `msync`, while another only re
 
 An independent tester of the fixes for rare calls showed that it takes no second node. A job read by `O_DIRECT` from a local disk into its mapping while the shared disk stalled for 0.6 or 1.5 s.
 `read`, `msync` and `fsync` succeeded, and up to 4.8 MB of the file were old, in 4 runs of 4, on e2fdc14 too. With no stall, all of 870 reads were whole. This is open.
-The likely cause, which has not been traced, is that the lease lapses, and the node then drops all its pages.
+The lease lapses in such a stall, and the node and its watchdog then each drop all pages. Either drop is enough.
 
 ## Cause
 
@@ -34,6 +34,24 @@ An `O_DIRECT` read from another file system sends no request. A node that may no
   the look and the drop, since to pin a page that is present sends no request. A thread that has not faulted is not known at all, and a long read would hold up every other node.
 - The node could notice afterwards, by keeping every dropped page in a pipe and comparing it later. That has not been built. Nothing says when a read has ended, so it
   would have to keep and compare them all, before every read by any node.
+
+### In a stall
+
+The drops at the end of a lease were made to spare the files that can be mapped for writing. `read_during_a_stall.py` then gave:
+
+| Who still drops | Runs that lost a read |
+|---|--:|
+| both | 3 of 3 |
+| the watchdog | 3 of 3 |
+| the node | 2 of 3 |
+| neither | 0 of 3, in 969 reads |
+
+That was not kept. With it, a lone node was cut off from the network and fenced by `allmend fence`. Another mounted the volume, and had overwritten and synced a mapped file 0.8 s after the cut.
+Ten seconds later the first node's mapping still showed the old bytes. Without the change, its page had gone in time. So any program that maps a file for writing would read old bytes, to save the few that read into one by `O_DIRECT`.
+
+A node cannot tell that cut from a stall: in both it hears nothing, and to be the only node does not help. So its pages must have gone 0.7 s after its last heartbeat, and every way to unmap them ignores pins.
+If the others waited longer, a longer stall would lose the read, and every recovery would pay for it. The node could fail the next `msync` instead, but it cannot know whether a page was pinned.
+Every stall of half a second would then fail each program that stores to a mapping. Neither has been built.
 
 ## Test
 
