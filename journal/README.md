@@ -99,7 +99,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A size was raised under a seek](bug-a-size-was-raised-under-a-seek.md)
 - [A store past the end of a file enters it when its node extends it](bug-a-store-past-the-end-entered-the-file.md)
 - [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
-- [An open file was judged by its old mode, in a stall](bug-an-open-file-was-judged-by-its-old-mode.md)
 - [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
 - [getcwd on a paused node shows a moved directory's old path](bug-getcwd-on-a-paused-node-shows-the-old-path.md)
 - [A killed job waits behind another job's call](bug-killed-job-waits-behind-anothers-call.md)
@@ -233,6 +232,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bug-an-ended-program-said-etxtbsy.md)
 - [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
 - [A sticky bit that another node had cleared still refused `fsetxattr`](bug-an-old-sticky-bit-refused-an-attribute.md)
+- [An open file was judged by its old mode, in a stall](bug-an-open-file-was-judged-by-its-old-mode.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
 - [An unfinished hole could keep its blocks for good](bug-an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bug-an-unreadable-ring-hid-the-others.md)

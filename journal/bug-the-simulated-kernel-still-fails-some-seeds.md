@@ -51,7 +51,7 @@ The first campaign went on to 300,000 seeds, and nine more failed. None has been
 | Seeds | What failed |
 |---|---|
 | 61175948, 61267610 | [A size was raised under a seek](bug-a-size-was-raised-under-a-seek.md). New, and open. |
-| 61279987, 61281373 | [An open file was judged by its old mode](bug-an-open-file-was-judged-by-its-old-mode.md). New, and open. |
+| 61279987, 61281373 | [An open file was judged by its old mode](bug-an-open-file-was-judged-by-its-old-mode.md). New; mended. |
 | 61240203, 61277779 | A `splice` said `EIO` after 11 s. [Known, and open](bug-fill-waits-for-a-truncate-that-waits-for-it.md). |
 | 61291783 | A mapping gave zeros past the end, as in 61036724. Presumably mended with that. |
 | 61201839 | A `chmod` said `EIO` on a node that had just been fenced, as it may. A failover put off the node's stop for longer than the check waits. |

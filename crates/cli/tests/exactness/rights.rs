@@ -272,3 +272,23 @@ fn a_program_runs_only_for_those_who_may_execute_it_now() {
     assert_eq!(outcomes, "755\n711\n754\n750\n");
     farm.finish();
 }
+
+/// The kernel can take the new mode only along with the smaller size, and that takes the file's lock.
+#[test]
+fn an_open_file_is_judged_by_its_new_mode_though_its_lock_is_slow_to_come() {
+    let farm = Farm::new(2);
+    set_mode(&farm.path(0, ""), 0o755);
+    for (old, new, expected) in [(0o600, 0o604, Ok(())), (0o604, 0o600, Err(Errno::ACCESS))] {
+        let [there, here] = [0, 1].map(|node| farm.path(node, format!("{old:o}")));
+        make(&there, 0, 0, old);
+        let _open = File::open(&here).unwrap();
+        fs::write(&there, "less").unwrap();
+        set_mode(&there, new);
+        farm.node(1).set_failpoints("fuse.own_stat.begin sleep:5000");
+        let outcome =
+            as_user(USER, &[], || sys::accessat(CWD, &here, sys::Access::READ_OK, AtFlags::empty()));
+        assert_eq!(outcome, expected, "after a change from {old:o} to {new:o}");
+        farm.node(1).clear_failpoints();
+    }
+    farm.finish();
+}

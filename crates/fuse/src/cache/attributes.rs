@@ -144,9 +144,14 @@ impl Attributes {
 }
 
 impl Cache {
-    /// The attributes for the reply to a `LOOKUP` or a `GETATTR` of `thread`. The reply must follow at once.
+    /// The attributes for the reply to a `GETATTR` of `thread`. The reply must follow at once.
     pub async fn tell(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
-        self.tell_until(inode, to_wire(attr), attr.valid_until, thread).await
+        self.tell_until(inode, to_wire(attr), attr.valid_until, thread, true).await
+    }
+
+    /// The same for a `LOOKUP`, which may have its directory locked. It leaves a long wait to the check that follows.
+    pub async fn tell_found(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
+        self.tell_until(inode, to_wire(attr), attr.valid_until, thread, false).await
     }
 
     /// The same for a check of permissions, which needs only these `rights`. The rest is as it was last told.
@@ -157,8 +162,8 @@ impl Cache {
         thread: u32,
     ) -> (abi::Attr, Timeout) {
         let Permissions { mode, uid, gid, .. } = *rights;
-        self.tell_until(inode, abi::Attr { mode, uid, gid, ..inode.attributes.told() }, Instant::ZERO, thread)
-            .await
+        let new = abi::Attr { mode, uid, gid, ..inode.attributes.told() };
+        self.tell_until(inode, new, Instant::ZERO, thread, true).await
     }
 
     async fn tell_until(
@@ -167,11 +172,16 @@ impl Cache {
         new: abi::Attr,
         valid_until: Instant,
         thread: u32,
+        may_be_check: bool,
     ) -> (abi::Attr, Timeout) {
         inode.attributes.learn(new);
         if inode.attributes.rights.may_differ() {
             self.kernel.note_waiter(thread);
-            if Box::pin(self.store_rights(inode)).await {
+            let are_stored = match may_be_check {
+                true => Box::pin(self.insist_on_rights(inode)).await,
+                false => Box::pin(self.store_rights(inode)).await,
+            };
+            if are_stored {
                 return self.discard(inode, new, thread);
             }
         }

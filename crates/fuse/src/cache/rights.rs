@@ -35,6 +35,9 @@ const LOOK_AFTER: Duration = Duration::from_millis(20);
 /// that is itself held back. Any other waits only for a processor.
 const STORE_MAX: Duration = Duration::from_secs(10);
 
+/// How often it begins again for a check, after its `stat` of an open file has been held up.
+const STORE_TRIES: usize = 10;
+
 /// So many of the inodes of a file that is not open are given its new owner. Each takes a thread.
 const ALIASES_MAX: usize = 16;
 
@@ -54,6 +57,9 @@ pub struct StoredRights {
     pub acl: RefCell<Option<Bytes>>,
     /// Held while the node stores them.
     storing: Mutex<()>,
+    /// Held while its `stat` waits for the file, and when that last ended after a long wait.
+    own_stat: Mutex<()>,
+    held_up_until: Cell<Instant>,
     lull: RefCell<Option<Box<Lull>>>,
     /// The thread whose ACL came with the inode's last notification, which so cannot have crossed its next request.
     pub crossed_for: Cell<Option<u32>>,
@@ -85,6 +91,16 @@ impl StoredRights {
 
     pub fn are_being_stored(&self) -> bool {
         self.storing.try_lock().is_err()
+    }
+
+    /// Works out the `answer` to the node's own `stat`, where that needs the file's lock.
+    pub async fn answer_own_stat<T>(&self, answer: impl Future<Output = T>) -> T {
+        let (_unanswered, began) = (self.own_stat.lock().await, now());
+        let answer = answer.await;
+        if began.elapsed() > LOOK_AFTER {
+            self.held_up_until.set(now());
+        }
+        answer
     }
 
     fn is_lull(&self) -> bool {
@@ -167,6 +183,24 @@ impl Cache {
             }
         }
         !state.are_behind.get()
+    }
+
+    /// The same for a reply by which the kernel may check a caller. If the size is wrong too, the node's `stat` needs the
+    /// file's lock, which a stalled disk or a silent node can withhold. That is waited out, and no write is held back meanwhile.
+    pub(super) async fn insist_on_rights(&self, inode: &Inode) -> bool {
+        let state = &inode.attributes.rights;
+        for _ in 0..STORE_TRIES {
+            let began = now();
+            if self.store_rights(inode).await {
+                return true;
+            }
+            if state.own_stat.try_lock().is_ok() && state.held_up_until.get() <= began {
+                break;
+            }
+            reached("a new mode or owner waited for its file's lock");
+            drop(state.own_stat.lock().await);
+        }
+        false
     }
 
     /// Waits until the reply that is on its way has been stored. A thread that can give no sign of that need not.

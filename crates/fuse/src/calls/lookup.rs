@@ -158,7 +158,7 @@ impl Adapter {
         }
         let attributes = match &entry.attr {
             None => self.cache.tell_nothing(&inode, request.header.thread),
-            Some(attr) => self.cache.tell(&inode, attr, request.header.thread).await,
+            Some(attr) => self.cache.tell_found(&inode, attr, request.header.thread).await,
         };
         // That may have waited, and any directory may have been followed to another name meanwhile.
         if is_fetched

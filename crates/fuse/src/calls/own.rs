@@ -7,6 +7,7 @@
 
 use std::rc::Rc;
 
+use allmend_env::failpoint;
 use rustix::io::Errno;
 
 use super::xattrs::{last_acl, sized};
@@ -47,7 +48,7 @@ impl Adapter {
                 let is_regular = inode.attributes.told().mode & libc::S_IFMT == libc::S_IFREG;
                 let (attributes, timeout) = match is_stat {
                     true if is_regular && self.cache.is_in_use(inode) && !inode.lacks_only_rights() => {
-                        return self.own_stat(inode, thread).await;
+                        return inode.attributes.rights.answer_own_stat(self.own_stat(inode, thread)).await;
                     }
                     true if inode.attributes.rights.are_being_stored()
                         || inode.attributes.is_losing_link.get() =>
@@ -68,6 +69,7 @@ impl Adapter {
 
     /// The one reply that gives an open inode a smaller size.
     async fn own_stat(&self, inode: &Rc<Inode>, thread: u32) -> Answer {
+        failpoint("fuse.own_stat.begin").await;
         inode.attributes.outlast_timeout().await;
         let _alone = self.cache.lowering(inode).await;
         loop {
