@@ -18,7 +18,7 @@ It ends after ten tries, each of which must have been held up anew. A `stat` who
 
 ## Test
 
-`exactness::rights::an_open_file_is_judged_by_its_new_mode_though_its_lock_is_slow_to_come`. A failpoint stands for the wait for the lock.
+`exactness::rights::an_open_file_is_judged_by_its_new_mode_though_its_lock_is_slow_to_come`. A failpoint stands for the wait for the lock. Both seeds fail on `e2fdc14`, and pass there with the fix.
 
 ## Cost
 
