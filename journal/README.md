@@ -210,6 +210,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A repair fenced nodes that had just mounted](bug-a-repair-fenced-nodes-that-had-just-mounted.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [After a restart on a full thin disk, every change hung for good](bug-a-restart-on-a-full-thin-disk-hung.md)
+- [A truncate by io_uring beside an `mmap` hung the file on every node](bug-a-rings-truncate-waited-for-a-mapping.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
 - [After a short cut from the disk, one file stopped for 30 s on all nodes](bug-a-short-cut-from-the-disk-stops-a-file-for-30-s.md)
 - [A short pool forced a checkpoint, though the volume had room](bug-a-short-pool-forced-a-checkpoint.md)
@@ -308,6 +309,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A user reads what is not his, in ways that the node is not asked about](bug-rights-go-unchecked.md)
 - [`rm` said `ENOSPC` while a node that had only read the files was paused](bug-rm-said-enospc-beside-a-paused-reader.md)
 - [rmdir said ENOSPC on an empty volume](bug-rmdir-said-enospc.md)
+- [Root of a user namespace had the wrong rights](bug-root-of-a-container-had-the-wrong-rights.md)
 - [A cut that widened during a survey cost the larger side](bug-second-cut-costs-the-larger-side-a-node.md)
 - [A second repair threw away a journal that it merely could not read](bug-second-repair-discards-an-unreadable-journal.md)
 - [A second SIGTERM left the bare directory](bug-second-sigterm-left-the-bare-directory.md)

@@ -511,3 +511,26 @@ fn the_first_lookup_of_an_inode_lets_no_stat_go_by_the_mode_that_the_kernel_has(
     }
     farm.finish();
 }
+
+/// To act as an owner takes only the file's user to be mapped, and to keep set-ID bits takes a root of the host.
+#[test]
+fn root_of_a_user_namespace_has_the_rights_that_a_local_file_system_gives_him() {
+    let farm = Farm::new(1);
+    let script = "
+        mkdir -m 1777 0/sticky; chown 100002:100000 0/sticky
+        touch 0/project 0/sticky/project; echo long > 0/tool
+        chown 100001:500 0/project 0/sticky/project; chown 100001:100001 0/tool; chmod 4755 0/tool
+        unshare -U sleep 1000 & container=$!; trap 'kill $container' EXIT
+        until [[ $(readlink /proc/$container/ns/user) != $(readlink /proc/self/ns/user) ]]; do sleep 0.01; done
+        for map in uid_map gid_map; do echo 0 100000 65536 > /proc/$container/$map; done
+        inside() { nsenter -U -t $container \"$@\"; }
+        inside chmod 640 0/project
+        inside truncate -s 1 0/tool
+        if inside rm -f 0/sticky/project 2> /dev/null; then exit 1; fi
+        stat -c %a 0/project 0/tool";
+    if farm.shell("unshare -U true && awk '{ print $3 }' /proc/self/uid_map || true") != "4294967295\n" {
+        return allmend_env::skipped("no user namespace with a range of ids can be made here");
+    }
+    assert_eq!(farm.shell(script), "640\n755\n");
+    farm.finish();
+}

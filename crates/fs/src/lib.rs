@@ -65,7 +65,7 @@ pub use keys::Lock;
 pub use mkfs::{mkfs, mkfs_for, read_either_place, read_superblock};
 pub use mount::Config;
 pub use names::{LINKS_MAX, Place, Presence};
-pub use permissions::{Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
+pub use permissions::{ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
 pub use space::Unmapping;
 pub use space::read_usage;
 pub use stats::{FsStats, Stats};

@@ -20,6 +20,11 @@ pub const WRITE: u32 = 2;
 /// The right to run a file or to search a directory.
 pub const EXECUTE: u32 = 1;
 
+/// Stands for the group of a file where that does not matter.
+pub const ANY_GROUP: u32 = u32::MAX;
+/// An owner that no user namespace maps. Only a caller in the first has capabilities over such a file.
+const NO_USER: u32 = u32::MAX;
+
 /// The credentials behind one call. Groups and capabilities may be costly to find, so they are asked for only
 /// where they decide.
 pub trait Caller {
@@ -121,6 +126,14 @@ impl Permissions {
 
     /// Fails unless `caller` owns the file, or may act as if it did.
     pub fn check_owner(&self, caller: &dyn Caller) -> Result<()> {
+        // In a user namespace the file's group need not be mapped.
+        self.check_owner_strictly(caller).or_else(|refusal| {
+            if caller.is_capable(Capability::Fowner, self.uid, ANY_GROUP) { Ok(()) } else { Err(refusal) }
+        })
+    }
+
+    /// The same for a sticky directory's check, for which it must be.
+    fn check_owner_strictly(&self, caller: &dyn Caller) -> Result<()> {
         let is_allowed = caller.uid() == self.uid || self.yields_to(caller, Capability::Fowner);
         if is_allowed { Ok(()) } else { Err(Error::NotPermitted) }
     }
@@ -133,7 +146,11 @@ impl Permissions {
     /// Fails unless `caller` may take a name of `victim` out of this directory.
     pub fn check_removal(&self, caller: &dyn Caller, victim: &Permissions) -> Result<()> {
         self.check_change(caller)?;
-        if self.is_sticky() && caller.uid() != self.uid { victim.check_owner(caller) } else { Ok(()) }
+        if self.is_sticky() && caller.uid() != self.uid {
+            victim.check_owner_strictly(caller)
+        } else {
+            Ok(())
+        }
     }
 
     /// Fails unless `caller` may give the file another name. This is Linux's `protected_hardlinks`: nobody can
@@ -173,7 +190,7 @@ impl Permissions {
     /// The mode once `caller` has changed the file's contents.
     pub(crate) fn mode_after_write(&self, caller: &dyn Caller) -> u32 {
         let has_privileges = self.mode & (libc::S_ISUID | libc::S_ISGID) != 0;
-        match has_privileges && !self.yields_to(caller, Capability::Fsetid) {
+        match has_privileges && !caller.is_capable(Capability::Fsetid, NO_USER, ANY_GROUP) {
             true => self.mode_without_privileges(caller),
             false => self.mode,
         }

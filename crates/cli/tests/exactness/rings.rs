@@ -460,3 +460,31 @@ fn an_empty_file_survives_its_node_after_the_close_of_a_direct_descriptor() {
         expect_confirmed(b"", open_directly);
     });
 }
+
+/// A second `mmap` holds the program's memory while it waits for a write-back, which the truncate holds up.
+#[test]
+fn a_rings_truncate_does_not_wait_for_a_mapping_that_waits_for_it() {
+    const TRUNCATE: u8 = 55;
+    const BYTES: u64 = 1 << 20;
+    let farm = Farm::new(2);
+    File::create(farm.path(0, "file")).unwrap().set_len(BYTES).unwrap();
+    let file = read_write(&farm.path(0, "file"));
+    let truncate = || Entry { operation: TRUNCATE, fd: file.as_raw_fd(), offset: BYTES, ..Entry::default() };
+    if !has_readable_io_uring() {
+        return allmend_env::skipped("no ring can truncate before Linux 6.9, or be read before 6.10");
+    }
+    let mapping = Mapping::new(&file, PAGE, true);
+    let store_and_map = |_| {
+        mapping.set(0, 1);
+        drop(Mapping::new(&file, PAGE, false));
+    };
+    beside(1, store_and_map, || {
+        for _ in 0..60 {
+            let ring = Ring::new(0);
+            (0..8).for_each(|_| assert_eq!(ring.run(truncate()), 0));
+        }
+    });
+    assert_eq!(fs::read(farm.path(1, "file")).unwrap()[0], 1);
+    drop((mapping, file));
+    farm.finish();
+}

@@ -8,7 +8,7 @@
 
 use std::cell::OnceCell;
 
-use allmend_fs::{Caller, Capability, EXECUTE, FileId, Permissions, READ, WRITE};
+use allmend_fs::{ANY_GROUP, Caller, Capability, EXECUTE, FileId, Permissions, READ, WRITE};
 
 use super::Adapter;
 use crate::cache::inodes::Inode;
@@ -111,11 +111,13 @@ impl Caller for Sender<'_> {
         }
         // Where nothing more can be learned, only root is taken to be privileged.
         let Some(credentials) = self.credentials() else { return self.header.uid == 0 };
-        let is_mapped = |(ranges, id): (&Vec<std::ops::Range<u64>>, u32)| {
+        let is_mapped = |ranges: &[std::ops::Range<u64>], id: u32| {
             capability != Capability::SysAdmin && ranges.iter().any(|range| range.contains(&id.into()))
         };
         credentials.capabilities >> capability as u32 & 1 != 0
-            && credentials.mapped_ids.as_ref().is_none_or(|maps| maps.iter().zip([uid, gid]).all(is_mapped))
+            && credentials.mapped_ids.as_ref().is_none_or(|[users, groups]| {
+                is_mapped(users, uid) && (gid == ANY_GROUP || is_mapped(groups, gid))
+            })
     }
 }
 

@@ -64,7 +64,7 @@ fn call_line(thread: u32) -> Option<String> {
 }
 
 /// The kernel's functions in which `thread` sleeps. To read them takes `CAP_SYS_ADMIN` on the host.
-fn stack(thread: u32) -> Option<String> {
+pub(super) fn stack(thread: u32) -> Option<String> {
     String::from_utf8(read(thread, "stack")?).ok()
 }
 

@@ -38,7 +38,7 @@ use super::{
 /// The kernel refuses to read into a buffer that the largest write would not fit.
 pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
 
-/// After this long a writer is taken to have a direct descriptor, which costs only speed.
+/// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
 const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// An open `/dev/fuse`.
@@ -163,8 +163,7 @@ impl Kernel for Device {
     }
 
     fn asks_to_truncate(&self, thread: u32, size: u64) -> LocalBoxFuture<'static, Option<bool>> {
-        let look = tokio::task::spawn_blocking(move || writers::asks_to_truncate(thread, size));
-        look.map(Result::unwrap_or_default).boxed_local()
+        writers::asks_to_truncate(thread, size, LOOK_MAX).boxed_local()
     }
 
     fn keeps_descriptor(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {

@@ -1,11 +1,14 @@
 //! What a `WRITE` or a truncate leaves out of the call that it belongs to. It is found as in [`callers`](super::callers).
 
 use std::ops::Range;
+use std::time::Duration;
 
+use allmend_env::timeout;
 use bytes::Bytes;
+use tokio::task::spawn_blocking;
 
 use super::abi::TRANSFER_BYTES_MAX;
-use super::callers::{Descriptors, Memory, is_worker, registers, submissions};
+use super::callers::{Descriptors, Memory, is_worker, registers, stack, submissions};
 use super::dialects::FOREIGN;
 use super::procfs::read;
 use super::submissions::{Operation, Submission, Submissions};
@@ -162,22 +165,30 @@ fn is_of_this_volume(thread: u32, mount: u64, connection: u32) -> bool {
 }
 
 /// See [`Kernel::asks_to_truncate`](super::Kernel::asks_to_truncate).
-pub fn asks_to_truncate(thread: u32, size: u64) -> Option<bool> {
-    match registers(thread) {
-        Some((libc::SYS_ftruncate, _)) => Some(true),
-        Some((FOREIGN, _)) => None,
+pub async fn asks_to_truncate(thread: u32, size: u64, patience: Duration) -> Option<bool> {
+    // The kernel's own truncate does not pass through the VFS.
+    let look = move || (registers(thread), stack(thread).is_some_and(|it| it.contains("notify_change")));
+    let call = match spawn_blocking(look).await.ok()? {
+        (_, true) | (Some((libc::SYS_ftruncate, _)), _) => return Some(true),
+        (Some((FOREIGN, _)), _) => return None,
         // A ring's own truncate is always left to a worker.
-        Some((libc::SYS_io_submit | libc::SYS_io_uring_enter, _)) => Some(false),
-        call => match submissions(thread, call, &Memory::of(thread)) {
-            Some(Submissions { all, .. }) if call.is_none() => {
-                let is_there =
-                    all.iter().any(|it| it.operation == Operation::Truncate && it.offset == Some(size));
-                (!is_there).then_some(false)
-            }
-            // A ring does some of its work as its thread returns from any call.
-            Some(_) => None,
-            None => call.map(|_| true),
-        },
+        (Some((libc::SYS_io_submit | libc::SYS_io_uring_enter, _)), _) => return Some(false),
+        (call, _) => call,
+    };
+    let look = move || match submissions(thread, call, &Memory::of(thread)) {
+        Some(Submissions { all, .. }) if call.is_none() => {
+            let is_there =
+                all.iter().any(|it| it.operation == Operation::Truncate && it.offset == Some(size));
+            (!is_there).then_some(false)
+        }
+        // A ring does some of its work as its thread returns from any call.
+        Some(_) => None,
+        None => call.map(|_| true),
+    };
+    // An `mmap` can hold the program's memory while it waits for a write-back, which waits for this truncate.
+    match timeout(patience, spawn_blocking(look)).await {
+        Ok(asks) => asks.ok()?,
+        Err(_) => call.is_none().then_some(false),
     }
 }
 
