@@ -14,14 +14,14 @@ The resumed drain found the key gone, had no proof, and set out to wait 3 minute
 The wait ends as soon as no write is in doubt (`iscsi/src/registrar.rs`). Had that been so at the start, there would have been no reset. A node that knows itself fenced has only forgotten its doubts, so it waits on, and
 [does not take the plain key](bug-a-fence-missed-a-write-that-its-victim-was-draining.md).
 
-## What is left
-
-While a write is still in doubt, the wait admits no path. So with three controllers, the node cannot move to the third meanwhile. That is from reading.
+With three controllers the write can stay in doubt while the draining path goes to standby, and the node could not move to the third. That was found in reading. The draining path now hands over if it can carry
+nothing and a third could. That one is admitted under its own draining key, and takes up the drain.
 
 ## Test
 
 `a_drain_whose_reset_is_refused_ends_when_the_lost_path_has_logged_in_again`, in `crates/cluster/tests/simulated/failovers.rs`. The one after it guards the exception for a fenced node.
+`a_drain_whose_reset_is_refused_moves_to_a_third_controller_when_its_own_goes_to_standby` has the third controller.
 
 ## Cost
 
-None.
+The 3 minutes begin anew when a third path takes up the drain.

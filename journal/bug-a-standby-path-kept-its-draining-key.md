@@ -13,14 +13,12 @@ A drain goes on only once its path has been vetted, and in standby it cannot be.
 
 A path that has its draining key and cannot read is always drained from one that works (`iscsi/src/registrar.rs`). It then registers anew. This is the usual drain, which `models/paths.pml` already lets begin at any time.
 
-## What is left
-
-A path that stays down keeps its draining key until it logs in again, or another drain takes it. That is from reading. It is one more way to [the wait for a refused reset](bug-refused-reset-stops-the-farm.md#what-is-left).
+A path that stayed down kept its draining key in the same way, which was found in reading. It is now drained too, once a list of the keys has shown that key.
 
 ## Test
 
-`a_path_that_comes_back_in_standby_does_not_keep_its_draining_key`, in `crates/cluster/tests/simulated/failovers.rs`.
+`a_path_that_comes_back_in_standby_does_not_keep_its_draining_key` and `a_path_that_stays_down_does_not_keep_its_draining_key`, in `crates/cluster/tests/simulated/failovers.rs`.
 
 ## Cost
 
-One more drain and login in that case.
+One more drain and login in those cases.

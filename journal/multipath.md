@@ -36,7 +36,7 @@ or change of reservations that was in flight on a lost connection is *in doubt*.
 on the same path, or after another path p has *drained* it:
 
 1. Change p's key from K to D(p). Hang up on all other paths. New commands go on by p meanwhile.
-2. PREEMPT AND ABORT every other key of the family, until a snapshot shows none.
+2. PREEMPT AND ABORT every other key of the family, until a snapshot shows none. With three paths or more, begin with any from which a change to K is in doubt.
 3. If that is no proof (see below), reset the logical unit. The old path has no registration now, so what is still on the wire will be refused.
 4. Change D(p) to K. The other paths are admitted again when they can be.
 
@@ -57,7 +57,7 @@ So a controller that served the read and then died unnoticed fails the check.
 2. PREEMPT AND ABORT K, then any other key of the family, until a snapshot shows none.
 3. The victim's writes have drained if every preemption was answered GOOD at its first attempt, no draining key was seen, and no other fencer has
    left a note. In every other case, and for a key without a slot, reset the logical unit. No timeout is part of the proof. Only if the array keeps refusing
-   the reset do we wait instead, for three minutes.
+   the reset do we wait instead, for three minutes. A reset is also tried if K lacks a path and [may have been given back](bug-a-fence-missed-a-write-that-its-victim-was-draining.md#two-more-ways-found-in-reading).
 4. Record the fence.
 
 **Who is fenced in a long failover.** A node that is silent on the network too is fenced after 3 s, as before. One that still answers is given 90 s

@@ -8,6 +8,7 @@
 //! the fence there, and the others go by that record.
 //!
 //! If no record comes, or the answers were not clean, or the key has no slot, the proof is a reset of the disk.
+//! One is also tried if the victim lacks a path, and a controller may have given it an older key back.
 //! A second fencer that finds no key left to take spoils nothing, so the first one's record still ends its wait.
 
 use std::time::Duration;
@@ -91,7 +92,12 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
         if !planted(Bug::NoFencing) {
             me.disk.end_sessions(key.0).await?;
         }
+        let is_suspect = me.disk.may_hide_a_write(key.0).await?;
         let is_proved = shut_out(&me.disk, key).await?;
+        if is_proved && is_suspect {
+            reached("a fenced node's key may have been given back");
+            me.disk.drain_unless_refused().await?;
+        }
         // Without it, the victim can write with no key.
         me.check_reservation().await?;
         me.count(|stats| stats.fences += u64::from(is_proved));

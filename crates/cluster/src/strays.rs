@@ -27,6 +27,10 @@ const ROUNDS_BETWEEN_FULL_LOOKS: u64 = 15;
 /// Looks for strays whenever this node is the first member, and in any case for the reservation.
 /// Runs for as long as the node does.
 pub(crate) async fn collect_strays(node: Rc<Node>) {
+    // A node that was registering beside this one has all its paths by now. Seeing that can spare its fence a reset.
+    if node.me.disk.stats().paths.len() > 1 {
+        let _ = node.me.disk.read_keys().await;
+    }
     let (mut rounds, mut unknown) = (0, Vec::new());
     loop {
         sleep(ROUND).await;

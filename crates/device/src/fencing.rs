@@ -90,12 +90,19 @@ pub trait Fencing {
     /// on its way from there arrives. It is no fence: the victim may log in again.
     async fn end_sessions(&self, victim_key: u64) -> Result<()>;
 
+    /// Whether the disk may have given `victim_key` back to a node that was waiting for a write on a path without a
+    /// registration. No preemption would wait for that write. Ask before preempting.
+    async fn may_hide_a_write(&self, victim_key: u64) -> Result<bool>;
+
     /// Fences whoever is registered under `victim_key`, on all its paths.
     async fn preempt_and_abort(&self, victim_key: u64) -> Result<Preempt>;
 
     /// Returns once every write that the disk had accepted before this call has landed or never will. It
     /// disturbs all nodes for a moment, so keep it for a fence that has no other proof.
     async fn drain(&self) -> Result<()>;
+
+    /// The same, but if the disk refuses to be reset it returns at once, and proves nothing.
+    async fn drain_unless_refused(&self) -> Result<()>;
 
     /// Takes the write-exclusive, all-registrants reservation. It succeeds if that already stands.
     async fn reserve(&self) -> Result<()>;

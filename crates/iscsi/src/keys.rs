@@ -86,6 +86,14 @@ pub(crate) async fn evict(send: impl AsyncFn(Request) -> Reply, own_key: u64, vi
     Ok(proof)
 }
 
+/// Preempts that one key, if any path has it.
+pub(crate) async fn preempt(send: impl AsyncFn(Request) -> Reply, own_key: u64, key: u64) -> Result<()> {
+    match send(reserve_out(action::PREEMPT_AND_ABORT, own_key, key)).await.result {
+        Ok(_) | Err(Error::Fenced) => Ok(()),
+        Err(error) => Err(error),
+    }
+}
+
 pub(crate) fn is_preemption(request: &Request) -> bool {
     let preemption = (op::PERSISTENT_RESERVE_OUT, action::PREEMPT_AND_ABORT);
     request.cdb.is_some_and(|cdb| (cdb.op(), cdb.action()) == preemption)

@@ -8,6 +8,7 @@
 //! session, alua       which path a command takes, and which answers are final
 //! registrar, keys     which paths may write, and when a write on a lost one can no longer land
 //! vetting             whether the volume shows a fence that the disk has forgotten
+//! suspects            whether another node's key may be one that the disk has given back
 //! path, login         logging in, again and again
 //! connection, queue   one TCP stream, and whose turn it is there
 //! ```
@@ -27,6 +28,7 @@ mod reinstate;
 mod reservations;
 mod reset;
 mod session;
+mod suspects;
 mod url;
 mod vetting;
 pub mod wire;

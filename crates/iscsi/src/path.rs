@@ -6,6 +6,7 @@
 //! Before a login is used, it must show the same disk, and the reservation if the session relies on it.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -51,7 +52,11 @@ pub(crate) struct Path {
     pub access: Cell<Access>,
     pub access_changed: Notify,
     pub registration: Cell<Registration>,
+    /// Whether the registrar's last list of the keys had its draining key, and no drain has ended since.
+    pub was_seen_draining: Cell<bool>,
     pub vetting: Vetting,
+    /// The keys that have lacked a path in every list since its last login. `None` until there has been one.
+    pub suspects: RefCell<Option<BTreeSet<u64>>>,
     pub doubts: RefCell<Doubts>,
     /// How many commands have been sent on it.
     pub commands: Cell<u64>,
@@ -79,6 +84,8 @@ pub(crate) struct Doubts {
     pub drain_at: Instant,
     /// Whether a change of the path's own registration was in flight too.
     pub registration: bool,
+    /// The key from which such a change would lead to the plain one.
+    pub becoming_plain: Option<u64>,
 }
 
 impl Session {
@@ -100,7 +107,9 @@ impl Session {
             access: Cell::new(Access::Optimized),
             access_changed: Notify::new(),
             registration: Cell::new(Registration::Absent),
+            was_seen_draining: Cell::new(false),
             vetting: Vetting::default(),
+            suspects: RefCell::default(),
             doubts: RefCell::default(),
             commands: Cell::new(0),
         });
@@ -193,6 +202,7 @@ impl Path {
         self.state.set(State::Up);
         self.logins.update(|logins| logins + 1);
         self.has_written.set(false);
+        self.suspects.take();
         self.access_changed.notify_one();
         session.require_vetting(self);
         self.end_doubts(session);

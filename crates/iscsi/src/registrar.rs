@@ -163,13 +163,17 @@ impl Registrar {
         let find = |fits: &dyn Fn(&Path) -> bool| paths.iter().find(|path| fits(path)).cloned();
         // A path that came after a fence had begun could take a key, and its held writes, from under the fencer.
         let may_preempt = |path: &Path| path.is_up() && self.session.is_vetted(path);
-        if let Some(path) = find(&|path| path.is_draining() && may_preempt(path)) {
+        if let Some(path) =
+            find(&|path| path.is_draining() && may_preempt(path) && !self.must_hand_over(path))
+        {
             return Some(Step::Drain(path));
         }
         let is_leaving = self.is(&Standing::Leaving);
         let must_go = |path: &Path| {
             let doubts = path.doubts.borrow();
-            let is_wanted_gone = !doubts.commands.is_empty() || (is_leaving && path.may_be_registered());
+            let is_wanted_gone = !doubts.commands.is_empty()
+                || path.was_seen_draining.get()
+                || (is_leaving && path.may_be_registered());
             // In standby a path cannot be vetted, and so cannot go on with its drain. Its key must go even with nothing
             // in doubt, since a fencer that found it would reset the unit.
             let is_stuck = path.is_draining() && !path.access.get().is_active();
@@ -348,13 +352,25 @@ impl Registrar {
         // preemption would not. That needs this path to have got its key later, or another to get it late.
         let is_covered = |other: Rc<Path>| {
             let doubts = other.doubts.borrow();
-            !doubts.registration && doubts.oldest.is_none_or(|sent| since.is_some_and(|since| since <= sent))
+            !doubts.registration
+                && doubts.becoming_plain.is_none()
+                && doubts.oldest.is_none_or(|sent| since.is_some_and(|since| since <= sent))
         };
         let are_covered = others().all(is_covered);
         let began = now();
-        let evicted =
-            keys::evict(async |request| self.ask_in_drain(path, request).await, draining, key).await;
-        let proof = evicted.inspect_err(|_| path.question_registration(false))?;
+        let evicted = async {
+            let send = async |request| self.ask_in_drain(path, request).await;
+            // A change to the plain key that was lost with its connection could bring that back while we wait for a
+            // third path's write. It fails once the key that it starts from is gone.
+            if others().count() > 1 {
+                for old in others().filter_map(|other| other.doubts.borrow().becoming_plain) {
+                    reached("a drain forestalled a lost change of key");
+                    keys::preempt(&send, draining, old).await?;
+                }
+            }
+            keys::evict(send, draining, key).await
+        };
+        let proof = evicted.await.inspect_err(|_| path.question_registration(false))?;
         let proof = if are_covered { proof } else { Proof::None };
         failpoint("iscsi.drain.after_preempt").await;
         if session.has_given_up() {
@@ -379,6 +395,7 @@ impl Registrar {
             other.registration.set(Registration::Absent);
             other.end_doubts(session);
         }
+        session.paths.borrow().iter().for_each(|path| path.was_seen_draining.set(false));
         reached("a lost path was drained");
         if began.elapsed() > SLOW_DRAIN {
             tracing::warn!("the disk took {:.1?} to end the writes of a lost path", began.elapsed());
@@ -412,10 +429,11 @@ impl Registrar {
     }
 
     /// Lets `path` carry on under its draining key after each new login, which a reset calls for. It changes no
-    /// key, and ends only if the path is lost or no longer has that one.
+    /// key, and ends only if the path is lost, no longer has that one, or must hand the drain over.
     async fn keep_draining(&self, path: &Path) -> Error {
         let session = &self.session;
-        while session.until(|| !path.is_draining()).await {
+        while session.until(|| !path.is_draining() || self.must_hand_over(path)).await && !path.is_draining()
+        {
             if timeout(RELOGIN_MAX, session.until(|| path.is_up())).await != Ok(true) {
                 break;
             }
@@ -431,6 +449,18 @@ impl Registrar {
             }
         }
         Error::Closed
+    }
+
+    /// Whether `path` can carry nothing while a write is in doubt, and a third one could if it were admitted.
+    fn must_hand_over(&self, path: &Path) -> bool {
+        let paths = self.session.paths.borrow();
+        let could_carry = |other: &Rc<Path>| {
+            let is_rejected = matches!(other.registration.get(), Registration::Rejected { .. });
+            other.is_up() && other.access.get().is_active() && !is_rejected
+        };
+        !path.access.get().is_active()
+            && paths.iter().any(|other| other.doubts.borrow().oldest.is_some())
+            && paths.iter().any(could_carry)
     }
 
     async fn unregister(&mut self, path: &Path) -> Result<()> {
@@ -476,13 +506,23 @@ impl Registrar {
     }
 
     async fn read_keys(&self, path: &Path) -> Result<Vec<u64>> {
-        keys::parse_keys(&self.send(path, keys::read_keys()).await?)
+        let logins = self.session.logins();
+        let listed = keys::parse_keys(&self.send(path, keys::read_keys()).await?)?;
+        self.session.note_keys(logins, &listed);
+        for path in self.session.paths.borrow().iter() {
+            path.was_seen_draining.set(listed.contains(&keys::draining(self.key, path.number)));
+        }
+        Ok(listed)
     }
 
     /// False if the path's key was not `old`.
     async fn change_key(&self, path: &Path, old: u64, new: u64) -> Result<bool> {
         match self.send(path, keys::change_key(old, new)).await {
             Err(Error::Fenced) => Ok(false),
+            Err(Error::Closed) if new == self.key && old != new && path.state.get() == State::Down => {
+                path.doubts.borrow_mut().becoming_plain = Some(old);
+                Err(Error::Closed)
+            }
             other => other.map(|_| true),
         }
     }

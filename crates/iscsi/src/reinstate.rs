@@ -18,6 +18,7 @@ use futures::future::join_all;
 use crate::aside::Aside;
 use crate::keys;
 use crate::login::{Portal, UNANSWERED};
+use crate::path::Path;
 use crate::probe::Unit;
 use crate::queue::Request;
 use crate::session::Session;
@@ -101,6 +102,13 @@ pub(crate) async fn unregister_one(session: &Session, status: &[u8], dead: u64) 
         }
     }
     false
+}
+
+/// Whether `status` lists `key` at the target port where it lists `path`.
+pub(crate) fn is_listed_beside(path: &Path, status: &[u8], key: u64) -> bool {
+    let listed = parse(status);
+    let port = listed.iter().find(|own| own.isid == path.portal.isid()).map(|own| own.relative_target_port);
+    listed.iter().any(|nexus| nexus.key == key && Some(nexus.relative_target_port) == port)
 }
 
 /// The whole descriptors in `status` that name an iSCSI initiator port.

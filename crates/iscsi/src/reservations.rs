@@ -65,8 +65,16 @@ impl Fencing for Initiator {
     }
 
     async fn read_keys(&self) -> Result<Vec<u64>> {
-        let keys = keys::parse_keys(&self.send(keys::read_keys()).await.result?)?;
-        Ok(keys.into_iter().map(keys::family).collect())
+        Ok(self.list_keys().await?.into_iter().map(keys::family).collect())
+    }
+
+    async fn may_hide_a_write(&self, victim_key: u64) -> Result<bool> {
+        let (session, victim) = (&self.shared.session.0, keys::family(victim_key));
+        if !session.has_several_paths() || session.is_on_every_path(&self.list_keys().await?, victim) {
+            return Ok(false);
+        }
+        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
+        Ok(!session.has_watched(victim, &status))
     }
 
     async fn end_sessions(&self, victim_key: u64) -> Result<()> {
@@ -99,6 +107,10 @@ impl Fencing for Initiator {
 
     async fn drain(&self) -> Result<()> {
         self.shared.session.0.share_reset().await
+    }
+
+    async fn drain_unless_refused(&self) -> Result<()> {
+        self.shared.session.0.share_attempt_to_reset().await
     }
 
     async fn reserve(&self) -> Result<()> {
@@ -144,6 +156,14 @@ impl Fencing for Initiator {
 impl Initiator {
     fn key(&self) -> Result<u64> {
         self.shared.key.get().ok_or(Error::Fenced)
+    }
+
+    async fn list_keys(&self) -> Result<Vec<u64>> {
+        let session = &self.shared.session.0;
+        let logins = session.logins();
+        let listed = keys::parse_keys(&self.send(keys::read_keys()).await.result?)?;
+        session.note_keys(logins, &listed);
+        Ok(listed)
     }
 
     async fn send(&self, request: Request) -> Reply {

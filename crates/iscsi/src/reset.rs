@@ -28,6 +28,14 @@ const RESEND_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) struct Resets {
     /// See [`Options::command_timeout`](crate::Options::command_timeout).
     pub command_timeout: Cell<Duration>,
+    proofs: Shared,
+    /// Those that end at a refusal. They prove nothing to a caller of the other kind, and need not wait for one.
+    attempts: Shared,
+}
+
+/// Resets of one kind, which callers that come together share.
+#[derive(Default)]
+struct Shared {
     begun: Cell<u64>,
     /// The number of the last that succeeded. Locked while one is under way.
     completed: Mutex<u64>,
@@ -96,12 +104,23 @@ impl Session {
 
     /// Like [`Self::reset_unit`], but a reset that another caller begins after this call will do.
     pub async fn share_reset(&self) -> Result<()> {
-        let too_early = self.resets.begun.get();
-        let mut completed = self.resets.completed.lock().await;
+        self.resets.proofs.share(self.reset_unit(async || false)).await
+    }
+
+    /// The same, but it returns at once if the disk refuses.
+    pub async fn share_attempt_to_reset(&self) -> Result<()> {
+        self.resets.attempts.share(self.reset_unit(async || true)).await
+    }
+}
+
+impl Shared {
+    async fn share(&self, reset: impl Future<Output = Result<()>>) -> Result<()> {
+        let too_early = self.begun.get();
+        let mut completed = self.completed.lock().await;
         if *completed <= too_early {
-            self.resets.begun.update(|begun| begun + 1);
-            self.reset_unit(async || false).await?;
-            *completed = self.resets.begun.get();
+            self.begun.update(|begun| begun + 1);
+            reset.await?;
+            *completed = self.begun.get();
         }
         Ok(())
     }

@@ -588,8 +588,58 @@ fn keys_of(farm: &Farm, node: NodeId) -> Vec<u64> {
     registered.map(|it| it.key).filter(|listed| listed & !(0xf << 57) == key).collect()
 }
 
+/// Kills a node in a long drain, and gives its last path the plain key back.
+fn give_the_plain_key_back(farm: &Farm, victim: NodeId) {
+    farm.host(0).kill();
+    farm.disk.replace_key(keys_of(farm, victim)[0], farm.control(victim.slot).tenant.unwrap().key.0);
+}
+
+/// Whether the journal of `victim` changes after an administrator has fenced it.
+async fn lands_after_a_fence(farm: &Farm, victim: NodeId) -> bool {
+    fence_by_order(&farm.connect().await, &farm.superblock, "n0").await.unwrap();
+    let journal = || farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
+    let fenced = journal();
+    sleep(ms(20_000)).await;
+    journal() != fenced
+}
+
 #[test]
 fn a_fence_waits_for_a_draining_victims_write_though_the_array_gives_the_plain_key_back() {
+    simulate(16, async || {
+        let (farm, victim) = begin_a_long_drain(pick(&[2, 3])).await;
+        give_the_plain_key_back(&farm, victim);
+        assert!(!lands_after_a_fence(&farm, victim).await, "a write has landed after the fence");
+    });
+}
+
+#[test]
+fn so_does_that_of_a_member_which_saw_the_controller_restart() {
+    simulate(32, async || {
+        let farm = Farm::format_array(8, pick(&[2, 3])).await;
+        let controllers = farm.disk.report().controllers.len();
+        (1..controllers).for_each(|controller| farm.disk.set_controller(controller, NonOptimized));
+        farm.mount_all(0..3).await;
+        let victim = farm.node(0).me();
+        let key = farm.control(victim.slot).tenant.unwrap().key.0;
+        hold_journal_write(&farm, victim, 20_000).await;
+        farm.disk.set_controller(0, Dead);
+        until("its plain key is gone", || !keys_of(&farm, victim).contains(&key)).await;
+        sleep(ms(1000)).await;
+        let has_a_key = |it: &&allmend_disk::InitiatorReport| it.registered && it.key & !(0xf << 57) == key;
+        let restarted = farm.disk.report().initiators.iter().find(has_a_key).unwrap().controller;
+        farm.disk.set_controller(restarted, Dead);
+        give_the_plain_key_back(&farm, victim);
+        sleep(ms(pick(&[0, 2000]))).await;
+        farm.disk.set_controller(restarted, Optimized);
+        until("it is gone", || farm.all_see(victim, None)).await;
+        sleep(ms(20_000)).await;
+        let journal = farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
+        assert!(journal == [0; SECTOR_BYTES], "a write has landed after the replay");
+    });
+}
+
+#[test]
+fn so_does_a_fence_on_such_an_array_if_it_refuses_resets_too() {
     allmend_env::known_bug(
         "bug-a-fence-missed-a-write-that-its-victim-was-draining",
         "a write has landed",
@@ -597,19 +647,103 @@ fn a_fence_waits_for_a_draining_victims_write_though_the_array_gives_the_plain_k
             let has_landed = std::sync::Mutex::new(false);
             simulate(1, async || {
                 let (farm, victim) = begin_a_long_drain(2).await;
-                farm.host(0).kill();
-                farm.disk
-                    .replace_key(keys_of(&farm, victim)[0], farm.control(victim.slot).tenant.unwrap().key.0);
-                fence_by_order(&farm.connect().await, &farm.superblock, "n0").await.unwrap();
-                let journal =
-                    || farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
-                let fenced = journal();
-                sleep(ms(20_000)).await;
-                *has_landed.lock().unwrap() |= journal() != fenced;
+                farm.disk.set_faults(Faults { refuses_resets: true, ..farm.disk.faults() });
+                give_the_plain_key_back(&farm, victim);
+                let lands = lands_after_a_fence(&farm, victim).await;
+                *has_landed.lock().unwrap() |= lands;
             });
             assert!(!has_landed.into_inner().unwrap(), "a write has landed after the fence");
         },
     );
+}
+
+#[test]
+fn or_if_it_ends_no_session_when_it_gives_the_key_back() {
+    allmend_env::known_bug(
+        "bug-a-fence-missed-a-write-that-its-victim-was-draining",
+        "a write has landed",
+        || {
+            let has_landed = std::sync::Mutex::new(false);
+            simulate(4, async || {
+                let (farm, victim) = begin_a_long_drain(2).await;
+                farm.mount_all([1]).await;
+                give_the_plain_key_back(&farm, victim);
+                until("it is gone", || farm.all_see(victim, None)).await;
+                sleep(ms(20_000)).await;
+                let journal = farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
+                *has_landed.lock().unwrap() |= journal != [0; SECTOR_BYTES];
+            });
+            assert!(!has_landed.into_inner().unwrap(), "a write has landed after the replay");
+        },
+    );
+}
+
+/// The third controller dies with the change that would admit its path, and carries it out during the drain.
+/// The array refuses resets, so that the fence has only the keys to go by.
+#[test]
+fn a_change_of_key_that_was_lost_with_its_connection_does_not_bring_the_plain_key_back() {
+    simulate(16, async || {
+        let farm = Farm::format_array(8, 3).await;
+        (1..3).for_each(|controller| farm.disk.set_controller(controller, NonOptimized));
+        farm.mount_all([0]).await;
+        let victim = farm.node(0).me();
+        let proved = trap("iscsi.admit.after_proof", Fault::Delay(ms(60)));
+        farm.disk.set_controller(2, Dead);
+        farm.disk.lose_registrations(2);
+        farm.disk.set_controller(2, NonOptimized);
+        until("it is a candidate", || proved.get().is_some()).await;
+        hold_journal_write(&farm, victim, 20_000).await;
+        let faults = Faults { refuses_resets: true, ..farm.disk.faults() };
+        farm.disk.set_faults(Faults { latency_us: 900_000, ..faults.clone() });
+        sleep(ms(20)).await;
+        farm.disk.set_faults(faults);
+        farm.disk.set_controller(2, Dead);
+        farm.disk.set_controller(0, Dead);
+        sleep(ms(3000)).await;
+        farm.host(0).kill();
+        farm.disk.set_controller(1, Dead);
+        farm.disk.lose_registrations(1);
+        farm.disk.set_controller(1, Optimized);
+        assert!(!lands_after_a_fence(&farm, victim).await, "a write has landed after the fence");
+    });
+}
+
+#[test]
+fn a_path_that_stays_down_does_not_keep_its_draining_key() {
+    simulate(16, async || {
+        let (farm, victim) = begin_a_long_drain(2).await;
+        farm.disk.set_faults(Faults { refuses_resets: true, ..farm.disk.faults() });
+        farm.disk.set_controller(1, Dead);
+        sleep(ms(21_000)).await;
+        farm.disk.set_controller(0, Optimized);
+        sleep(ms(3000)).await;
+        assert_eq!(keys_of(&farm, victim), [farm.control(victim.slot).tenant.unwrap().key.0]);
+        farm.mount_all([1]).await;
+        farm.host(0).kill();
+        until("it is gone", || farm.all_see(victim, None)).await;
+    });
+}
+
+#[test]
+fn a_drain_whose_reset_is_refused_moves_to_a_third_controller_when_its_own_goes_to_standby() {
+    simulate(16, async || {
+        let (farm, node) = begin_a_long_drain(3).await;
+        let key = farm.control(node.slot).tenant.unwrap().key.0;
+        farm.disk.set_faults(Faults { refuses_resets: true, ..farm.disk.faults() });
+        farm.disk.set_controller(2, Dead);
+        farm.disk.set_controller(1, Dead);
+        sleep(ms(100)).await;
+        farm.disk.set_controller(1, Optimized);
+        sleep(ms(2000)).await;
+        farm.disk.set_controller(2, Optimized);
+        farm.disk.set_controller(1, Standby);
+        sleep(ms(3000)).await;
+        let (disk, offset) = (farm.node(0).disk().clone(), farm.superblock.journal_area(node.slot).start);
+        let write = async move { disk.write(offset + 4096, vec![7; SECTOR_BYTES].into()).await };
+        let written = allmend_env::timeout(ms(5000), farm.host(0).spawn(write)).await;
+        assert!(matches!(written, Ok(Ok(_))), "it cannot write");
+        assert!(!keys_of(&farm, node).contains(&key), "it has its plain key while the write is held");
+    });
 }
 
 #[test]
