@@ -16,10 +16,13 @@ the kernel is made to discard every other reply about that inode. No program is 
 
 An ordinary user's node can reach only open files in that way. The node gives up after 5 s, or when other replies have crossed its own 20 times.
 
+An independent tester found the same after `link` and `unlink` on one node, with a `linkat` of the open file. So an `unlink` does likewise if the file is open by that name.
+It does not for an `O_PATH` descriptor, or for a `link` that has only just found its source, since removing a tree of hard links would then wait at each.
+
 ## Test
 
-`a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to`, in `crates/cli/tests/renaming.rs`. The simulator no longer excuses the refusal.
+`a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to` and `an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to`, in `crates/cli/tests/renaming.rs`. The simulator no longer excuses the refusal.
 
 ## Cost
 
-A rename that replaces a file reads that file's attributes once more, and makes a `stat` if it has another name.
+A rename that replaces a file, or an `unlink` of an open one, reads that file's attributes once more, and makes a `stat` if it has another name.

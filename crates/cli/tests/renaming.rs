@@ -541,3 +541,22 @@ fn a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to() {
     farm.finish();
     assert_eq!(linked, Ok(()), "the file has a name");
 }
+
+#[test]
+fn an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to() {
+    let farm = Farm::new(2);
+    // Set-user-ID, or the check of `protected_hardlinks` would fetch the count anew.
+    farm.shell("touch 0/old; chmod u+s 0/old");
+    let old = File::open(farm.path(1, "old")).unwrap();
+    farm.node(1).set_failpoints("fuse.remove.begin hold");
+    thread::scope(|scope| {
+        scope.spawn(|| fs::remove_file(farm.path(1, "old")).unwrap());
+        farm.node(1).wait_for_failpoint("fuse.remove.begin");
+        farm.shell("ln 0/old 0/kept");
+        farm.node(1).set_failpoints("");
+    });
+    let linked = rustix::fs::linkat(&old, "", CWD, farm.path(1, "again"), rustix::fs::AtFlags::EMPTY_PATH);
+    drop(old);
+    farm.finish();
+    assert_eq!(linked, Ok(()), "the file has a name");
+}

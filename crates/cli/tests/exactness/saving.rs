@@ -2,8 +2,12 @@
 
 use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
+use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant};
+
+use rustix::fs::FlockOperation::{LockExclusive, LockShared, NonBlockingLockShared, Unlock};
+use rustix::fs::{fcntl_lock, flock};
 
 use crate::common::{Farm, Mapping, wait_until};
 use crate::rig::{PAGE, read_write};
@@ -103,4 +107,77 @@ fn store_beside_a_file_that_is_held_up() {
     assert!(were_sent, "a store has stayed in the kernel");
     drop((held, free));
     farm.finish();
+}
+
+/// Takes a lock by `lock`, writes a log, and publishes that by a store. Its node dies once `give_up` has returned.
+fn publish_under_lock(lock: fn(&File), give_up: fn(&Farm, &File)) {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "log"), "old").unwrap();
+    let ((index, mapping), log) = (mapped(&farm, "index"), read_write(&farm.path(0, "log")));
+    lock(&index);
+    log.write_all_at(b"new", 3).unwrap();
+    mapping.set(PAGE, 1);
+    give_up(&farm, &index);
+    farm.node(0).kill();
+    let left = (fs::read(farm.path(1, "index")).unwrap()[PAGE], fs::read(farm.path(1, "log")).unwrap());
+    drop((mapping, index, log));
+    farm.finish();
+    assert_eq!(left, (1, b"oldnew".to_vec()));
+}
+
+fn lock_bytes(file: &File) {
+    fcntl_lock(file, LockExclusive).unwrap();
+}
+
+#[test]
+fn stores_under_a_lock_are_durable_once_it_is_unlocked() {
+    publish_under_lock(lock_bytes, |_, file| fcntl_lock(file, Unlock).unwrap());
+}
+
+#[test]
+fn stores_under_a_lock_are_durable_once_it_is_downgraded() {
+    publish_under_lock(lock_bytes, |_, file| fcntl_lock(file, NonBlockingLockShared).unwrap());
+}
+
+#[test]
+fn stores_under_a_lock_are_durable_once_a_readers_close_has_ended_it() {
+    publish_under_lock(lock_bytes, |farm, _| drop(File::open(farm.path(0, "index")).unwrap()));
+}
+
+#[test]
+fn stores_under_a_lock_are_durable_once_an_flock_has_weakened_it() {
+    publish_under_lock(
+        |file| flock(file, LockExclusive).unwrap(),
+        |_, file| flock(file, LockShared).unwrap(),
+    );
+}
+
+/// Commits a row on node 0 once the file `go` is there, and then asks node 1 for it.
+const COMMITTER: &str = r#"
+import os, sqlite3, time
+other = sqlite3.connect("mnt/1/db", isolation_level=None, timeout=60)
+other.executescript("pragma journal_mode=wal; create table frames(name)")
+db = sqlite3.connect("mnt/0/db", isolation_level=None, timeout=60)
+db.executescript("pragma synchronous=extra; begin immediate; insert into frames values(1)")
+print("begun", flush=True)
+while not os.path.exists("go"):
+    time.sleep(0.01)
+db.execute("commit")
+print("rows:", other.execute("select count(*) from frames").fetchone()[0], flush=True)
+os._exit(0)
+"#;
+
+#[test]
+fn sqlite_in_wal_mode_confirms_no_commit_that_dies_with_its_node() {
+    allmend_env::known_race("bug-stores-died-after-their-lock-was-given-up", "the commit is lost", || {
+        let farm = Farm::new(2);
+        let mut python = Command::new("python3");
+        python.args(["-c", COMMITTER]).current_dir(farm.dir());
+        let job = farm.start(python);
+        wait_until("the transaction has begun", || job.log().contains("begun"));
+        farm.node(0).set_failpoints("fuse.write_mapped.before_write kill");
+        fs::write(farm.dir().join("go"), "").unwrap();
+        wait_until("the job has ended", || job.exit_status().is_some());
+        assert!(!job.log().contains("rows: 0"), "the commit is lost");
+    });
 }

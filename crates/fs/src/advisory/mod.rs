@@ -135,6 +135,11 @@ impl Fs {
         Ok(survey.err().map(|Obstacle(held, _)| held))
     }
 
+    /// Whether `locker` has a lock on any of these bytes, through whichever handle it was taken.
+    pub fn holds_lock(&self, handle: &Handle, locker: Locker, bytes: &Range<u64>) -> bool {
+        self.advisory.files.borrow().get(&handle.file()).is_some_and(|it| it.table.holds(locker, bytes))
+    }
+
     /// Ends the locks of `locker` on these bytes, through whichever handle they were taken. It fails only if
     /// it would split a lock of a user who has [`LOCKS_PER_USER_MAX`], so never for the whole file.
     pub fn unlock(&self, handle: &Handle, locker: Locker, bytes: Range<u64>) -> Result<()> {

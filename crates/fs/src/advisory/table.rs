@@ -149,6 +149,11 @@ impl Table {
         }
     }
 
+    /// Whether `locker` has a lock on any of `bytes`.
+    pub fn holds(&self, locker: Locker, bytes: &Range<u64>) -> bool {
+        self.overlapping(locker, bytes).next().is_some()
+    }
+
     /// The claims of `locker` that have some of `bytes`, in order.
     fn overlapping(&self, locker: Locker, bytes: &Range<u64>) -> impl Iterator<Item = &Claim> {
         let before = self.claims.range((locker, 0)..(locker, bytes.start)).next_back();

@@ -59,16 +59,12 @@ impl LockWaits {
         self.ends.take().into_values().for_each(|wait| _ = wait.send(Errno::NOTCONN));
     }
 
-    async fn run(
-        &self,
-        unique: u64,
-        wait: impl Future<Output = allmend_fs::Result<()>>,
-    ) -> Result<(), Errno> {
+    async fn run(&self, unique: u64, wait: impl Future<Output = Result<(), Errno>>) -> Result<(), Errno> {
         let (end, ended) = oneshot::channel();
         self.ends.borrow_mut().insert(unique, end);
         let result = tokio::select! {
             biased;
-            result = wait => result.map_err(errno),
+            result = wait => result,
             Ok(reason) = ended => Err(reason),
         };
         self.ends.borrow_mut().remove(&unique);
@@ -84,10 +80,18 @@ impl Adapter {
             0 => (Locker::Fcntl(owner), bytes_of(&lock)),
             _ => (Locker::Flock(owner), Claim::WHOLE_FILE),
         };
+        let (thread, is_held) = (request.header.thread, self.fs.holds_lock(&open.handle, locker, &bytes));
         let mode = match lock.kind {
             libc::F_RDLCK => Mode::Shared,
             libc::F_WRLCK => Mode::Exclusive,
             libc::F_UNLCK if opcode != Opcode::Getlk => {
+                if is_held {
+                    self.save_before_unlock(&open, thread).await?;
+                }
+                // By now another process may be this owner.
+                if self.interrupts.is_abandoned(request) {
+                    return Err(Errno::INTR);
+                }
                 self.fs.unlock(&open.handle, locker, bytes).map_err(errno)?;
                 return Ok(Reply::Empty);
             }
@@ -98,16 +102,24 @@ impl Adapter {
             let held = self.fs.test_lock(&open.handle, &claim).await.map_err(errno)?;
             return Ok(Reply::small(held.map_or(FileLock { kind: libc::F_UNLCK, ..lock }, describe)));
         }
+        // An `flock` is given up even for an upgrade.
+        let may_weaken = is_held && (mode == Mode::Shared || matches!(locker, Locker::Flock(_)));
+        let save = async { if may_weaken { self.save_before_unlock(&open, thread).await } else { Ok(()) } };
         let take = async {
             if opcode == Opcode::Setlkw {
-                return self.lock_waits.run(request.header.unique, self.fs.lock(&open.handle, &claim)).await;
+                let wait = async {
+                    save.await?;
+                    self.fs.lock(&open.handle, &claim).await.map_err(errno)
+                };
+                return self.lock_waits.run(request.header.unique, wait).await;
             }
+            save.await?;
             self.fs.try_lock(&open.handle, &claim).await.map_err(errno)?.then_some(()).ok_or(Errno::AGAIN)
         };
         let (outcome, has_closed) = self.lock_waits.watch_closes(handle, owner, take).await;
         outcome?;
         // It may have closed only a copy.
-        let (thread, ino) = (request.header.thread, open.handle.file().block().0);
+        let ino = open.handle.file().block().0;
         if has_closed && !self.cache.kernel.keeps_descriptor(thread, ino).await {
             _ = self.fs.unlock(&open.handle, locker, Claim::WHOLE_FILE);
             return Err(Errno::BADF);

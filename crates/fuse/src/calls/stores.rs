@@ -10,11 +10,12 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, sleep, timeout};
+use allmend_env::{Instant, sleep, spawn, timeout};
 use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashMap;
+use rustix::io::Errno;
 
 use super::Adapter;
 use super::handles::OpenFile;
@@ -121,6 +122,37 @@ impl Adapter {
         self.collect_stores().await;
         // A failure stays to be reported through the descriptors.
         _ = self.fs.sync().await;
+    }
+
+    /// Makes the stores to a file durable, before `thread` gives up a lock on it. The next holder would go on without them
+    /// if this node died. It fails only if that thread is killed, and can be dropped at any time.
+    pub(super) async fn save_before_unlock(&self, open: &Rc<OpenFile>, thread: u32) -> Result<(), Errno> {
+        let file = open.file().clone();
+        // What a drop has written back may not be durable yet.
+        if !(file.is_mapped() && (file.has_pages() || file.pages().were_dropped.get())) {
+            return Ok(());
+        }
+        let this = self.cache.follower.get().and_then(|this| this.upgrade()).expect("it is in use");
+        let open = open.clone();
+        // Failures stay to be reported through the descriptors. They must not keep the lock from ending.
+        let save = spawn(async move {
+            // The stores may refer to what has been written to other files, as an index does to its log.
+            _ = this.fs.sync().await;
+            let are_sent = !file.has_pages() || this.cache.kernel.send_dirty_pages().await;
+            for inode in file.inodes().iter().filter(|inode| !inode.filled.is_empty()) {
+                this.take_stores(inode, are_sent).await;
+            }
+            _ = this.fs.flush(&open.handle).await;
+        });
+        let killed = async {
+            sleep(PATIENCE).await;
+            self.cache.kernel.killed(thread, false).await;
+        };
+        tokio::select! {
+            biased;
+            () = save => Ok(()),
+            () = killed => Err(Errno::INTR),
+        }
     }
 
     /// Returns once every store so far has reached the file system.

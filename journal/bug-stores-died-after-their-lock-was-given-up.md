@@ -1,0 +1,39 @@
+# Stores to a mapping died with their node after their lock had been given up
+
+Fixed in part.
+
+## How it showed
+
+An independent tester had a SQLite database in WAL mode open on two nodes, with `synchronous=EXTRA`. A job committed a row, and its node was then killed. The other node's next commit
+wrote over that row, with no error.
+
+## Cause
+
+SQLite syncs its log, publishes the commit by stores to a mapped index, and unlocks. It never syncs the index, which on one machine is lost only together with all its users, and is then rebuilt.
+Here the stores were up to 0.3 s from being saved, and the survivor went by the old index.
+
+## Fix
+
+Before a lock on a mapped file is given up or weakened, by an unlock, a downgrade or a close, the node makes its buffered writes durable, and then all stores to that file. The writes go first because
+the stores may refer to them. No page is dropped for this if the node can reach its mount, since a read may have pinned one.
+
+With three nodes committing, and one job and its node killed every few seconds, 78 kills lost no confirmed row and left a sound database, with `synchronous` at `EXTRA` or `NORMAL`. Before, 38 kills lost at least 20 rows.
+
+## What is left
+
+- SQLite ignores the result of that unlock. If the node dies or is fenced after the log's `fsync` and before the unlock has ended, and the job lives on, it is told of a commit that is lost.
+  No call whose failure it would heed comes after the stores, and the kernel tells of no store, so the node has nothing to hold back.
+- The pages of one save do not reach the disk atomically. A death among them can leave the index's header without its entries. That has not been seen. It would take a journal for file data.
+- Below `synchronous=FULL`, the index can be saved before the log if another node reads it before the unlock, or the periodic save comes just then.
+- A lock that only a mapping keeps, or that of a killed job, ends without waiting for the stores.
+
+A rollback journal has none of these faults.
+
+## Test
+
+`stores_under_a_lock_are_durable_once_*`, in `crates/cli/tests/exactness/saving.rs`. There too is `sqlite_in_wal_mode_confirms_no_commit_that_dies_with_its_node`, which is expected to fail.
+
+## Cost
+
+Such an unlock waits for the node's buffered writes, for the kernel to send the dirty pages of all files, and for a commit. So it can wait for a silent node that holds up another mapped file.
+SQLite in WAL mode made half as many commits in the test above. A file that has no pages, or is not open for reading and writing, costs nothing.
