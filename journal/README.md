@@ -204,6 +204,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
 - [A refused reset kept a node off a controller that had come back](bug-a-refused-reset-kept-a-node-off-a-controller.md)
 - [A write that a full thin disk refused had overwritten old bytes](bug-a-refused-write-had-overwritten-bytes.md)
+- [A remount found its port taken](bug-a-remount-found-its-port-taken.md)
 - [An open directory that had been removed said `ESTALE`](bug-a-removed-open-directory-said-estale.md)
 - [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
@@ -335,5 +336,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A journal that could not be replayed held calls for ever](bug-unreadable-journal-holds-calls-for-ever.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bug-unreadable-sector-stops-mounts-and-repair.md)
 - [No node could mount while the disk could not read sector 0](bug-unreadable-superblock-stops-mounts.md)
+- [`up` formatted a damaged volume](bug-up-formatted-a-damaged-volume.md)
+- [`up` hid that it killed nodes](bug-up-hid-that-it-killed-nodes.md)
 - [A mapped file stood still for 10 to 45 s while two nodes truncated it](bug-write-back-was-taken-for-its-senders-next-call.md)
 - [One node with a wrong MTU got every healthy node fenced](bug-wrong-mtu-gets-healthy-nodes-fenced.md)

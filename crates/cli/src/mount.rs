@@ -176,6 +176,23 @@ fn check_vacant(dir: &Path) -> Result<()> {
     Ok(())
 }
 
+/// Gives whoever listens at `addresses` some time to go. `umount` returns before its node has left.
+async fn wait_for_ports(addresses: impl Iterator<Item = SocketAddr>) {
+    const PATIENCE: Duration = Duration::from_secs(30);
+    const POLL: Duration = Duration::from_millis(20);
+    let deadline = allmend_env::now() + PATIENCE;
+    for address in addresses.filter(|address| address.port() != 0) {
+        let is_taken =
+            async || Listener::bind(address).await.is_err_and(|it| it.kind() == ErrorKind::AddrInUse);
+        if is_taken().await {
+            tracing::info!("waiting for {address}, which is in use, perhaps by a node that is leaving");
+            while allmend_env::now() < deadline && is_taken().await {
+                allmend_env::sleep(POLL).await;
+            }
+        }
+    }
+}
+
 async fn find_directory(fs: &Fs, path: &Path) -> Result<FileId> {
     let mut dir = fs.root();
     for name in
@@ -192,6 +209,11 @@ impl Args {
         let (url, dir) = (&self.disk.url, self.dir.display());
         let mut quit = std::pin::pin!(quit_signal()?);
         let signals = QuitSignals::new()?;
+        tokio::select! {
+            biased;
+            () = wait_for_ports(self.listen.into_iter().chain(self.metrics)) => {}
+            () = &mut quit => bail!("interrupted before {url} was mounted"),
+        }
         let metrics = match self.metrics {
             Some(address) => Some(Listener::bind(address).await.with_context(|| {
                 format!("cannot serve metrics at {address}; give --metrics another address")

@@ -88,8 +88,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
             result = farm.run() => result,
             () = quit => Ok(()),
         };
-        farm.stop().await;
-        result.map(|()| ExitCode::SUCCESS)
+        let killed = farm.stop().await;
+        result?;
+        ensure!(
+            killed.is_empty(),
+            "had to kill {}; what was not yet durable may be lost, and the next run recovers the rest",
+            killed.join(", ")
+        );
+        Ok(ExitCode::SUCCESS)
     })
 }
 
@@ -214,9 +220,10 @@ impl Farm {
         println!("\nCtrl-C stops everything and keeps the data.");
     }
 
-    /// Has the nodes leave that were mounted by hand, while they still have their disk.
-    async fn stop_guests(&self) {
-        let Some(url) = &self.url else { return };
+    /// Has the nodes leave that were mounted by hand, while they still have their disk. Returns those that had to be killed.
+    async fn stop_guests(&self) -> Vec<String> {
+        let mut killed = Vec::new();
+        let Some(url) = &self.url else { return killed };
         let mut guests = mounts::nodes_of(url);
         guests.retain(|&pid| {
             let asked = kill_process(pid, Signal::TERM).and_then(|()| kill_process(pid, Signal::CONT));
@@ -232,18 +239,23 @@ impl Farm {
         while let Some(pid) = mounts::nodes_of(url).into_iter().find(|pid| guests.contains(pid)) {
             if now() > deadline {
                 let _ = kill_process(pid, Signal::KILL);
+                killed.push(format!("process {}", pid.as_raw_nonzero()));
             }
             sleep(POLL).await;
         }
+        killed.dedup();
+        killed
     }
 
-    async fn stop(&mut self) {
+    /// Returns the processes that had to be killed.
+    async fn stop(&mut self) -> Vec<String> {
+        let mut killed = Vec::new();
         self.nodes.iter().for_each(Process::ask_to_stop);
         let deadline = now() + if self.disk.is_some() { STOP_MAX } else { Duration::ZERO };
         for node in self.nodes.drain(..) {
-            node.reap(deadline).await;
+            killed.extend(node.reap(deadline).await);
         }
-        self.stop_guests().await;
+        killed.extend(self.stop_guests().await);
         for index in 0..self.args.nodes {
             if let Err(error) = allmend_fuse::clear_dead(&self.mount(index)) {
                 complain(format_args!(
@@ -254,8 +266,9 @@ impl Farm {
         }
         if let Some(disk) = self.disk.take() {
             disk.ask_to_stop();
-            disk.reap(now() + STOP_MAX).await;
+            killed.extend(disk.reap(now() + STOP_MAX).await);
         }
+        killed
     }
 }
 
@@ -320,13 +333,17 @@ impl Process {
         }
     }
 
-    async fn reap(mut self, deadline: allmend_env::Instant) {
+    /// Returns its name if it had to be killed.
+    async fn reap(mut self, deadline: allmend_env::Instant) -> Option<String> {
+        let mut is_killed = false;
         while matches!(self.child.try_wait(), Ok(None)) {
             if now() > deadline {
                 let _ = self.child.kill();
+                is_killed = true;
             }
             sleep(POLL).await;
         }
+        is_killed.then(|| self.name.clone())
     }
 }
 

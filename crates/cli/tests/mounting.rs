@@ -377,6 +377,74 @@ fn up_names_a_node_that_has_outlived_its_disk_and_does_not_wait_for_it() {
         .expect_refusal(&format!("kill -9 {}`", guest.pid()));
 }
 
+#[test]
+fn up_does_not_format_a_volume_that_has_lost_its_start_on_a_disk_that_it_enlarges() {
+    for wiped_bytes in [512, 1 << 20] {
+        let farm = Farm::empty(Setup::default());
+        let up =
+            |size| allmend(["up", "--nodes", "1", "--size", size, "--dir", farm.dir().to_str().unwrap()]);
+        let first = farm.start(up("1G"));
+        first.wait_for_log("Ctrl-C");
+        fs::write(farm.path(0, "frame"), "kept").unwrap();
+        assert!(first.terminate().success());
+        let data = farm.dir().join("disk");
+        let serve = ["disk", "serve", "--listen", "127.0.0.1:0", "--dir", data.to_str().unwrap()];
+        let disk = farm.start(allmend(serve));
+        let line = disk.wait_for_log("iscsi://");
+        let url = line.split_whitespace().find(|word| word.starts_with("iscsi://")).unwrap();
+        allmend_env::block_on(async {
+            let disk = allmend_iscsi::connect(&url.parse().unwrap(), Default::default()).await.unwrap();
+            disk.register(7).await.unwrap();
+            disk.write(0, vec![0; wiped_bytes].into()).await.unwrap();
+            disk.unregister().await.unwrap();
+        });
+        disk.terminate();
+
+        let second = farm.start(up("2G"));
+        wait_until("a refusal", || {
+            assert!(!second.log().contains("Ctrl-C"), "it has made a new volume");
+            second.exit_status().is_some()
+        });
+        assert!(second.log().contains("--old-size"), "{}", second.log());
+    }
+}
+
+#[test]
+fn up_fails_if_it_has_to_kill_a_node() {
+    let farm = Farm::empty(Setup::default());
+    let up = farm.start(allmend(["up", "--nodes", "1", "--dir", farm.dir().to_str().unwrap()]));
+    up.wait_for_log("Ctrl-C");
+    farm.shell("kill -9 $(cat ../pid/disk)");
+    up.wait_for_log("disk has ended");
+    assert!(!up.terminate().success());
+    assert!(up.log().contains("had to kill node0"), "{}", up.log());
+}
+
+#[test]
+fn a_mount_waits_for_the_port_of_a_node_that_is_still_leaving() {
+    let farm = Farm::new(0);
+    // No other process has this address, so none can take the port.
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    for option in ["--listen", "--metrics"] {
+        let address = format!("127.{}.{middle}.{low}:7260", high + 1);
+        let start = || farm.spawn(0, |command| _ = command.args([option, &address]));
+        let old = start();
+        old.wait_until_mounted();
+        old.set_failpoints("fs.unmount.before_leave hold");
+        old.unmount();
+        old.wait_for_failpoint("fs.unmount.before_leave");
+        let new = start();
+        wait_until("the new node to find the port taken", || {
+            assert_eq!(new.exit_status(), None, "{}", new.log());
+            new.log().contains("waiting for")
+        });
+        old.clear_failpoints();
+        new.wait_until_mounted();
+        new.leave();
+    }
+    farm.finish();
+}
+
 /// The kernel gives a new mount the lowest free device number, which is the old mount's unless others mount meanwhile.
 #[test]
 fn a_node_that_is_slow_to_leave_does_not_unmount_its_successor() {

@@ -67,11 +67,11 @@ pub async fn mkfs_for(
 ) -> Result<Superblock, VolumeError> {
     allmend_cluster::check_can_fence(disk).await?;
     let superblock = Superblock::plan(disk.capacity_bytes(), plan, env::random)?;
-    let is_still_blank = async || match find_old(disk, force).await {
+    let is_still_blank = async || match find_old(disk, &superblock, force).await {
         Ok(Some(_)) => Err(VolumeError::Overtaken),
         found => found.map(drop),
     };
-    match find_old(disk, force).await? {
+    match find_old(disk, &superblock, force).await? {
         Some(_) if !force => return Err(VolumeError::Overtaken),
         // Its key stays registered, and becomes the new volume's sentinel.
         Some(old) => drop(Exclusive::take_and_mend(disk, &old).await?),
@@ -93,8 +93,8 @@ pub async fn mkfs_for(
 }
 
 /// The superblock in sector 0, if there is one. Without `force`, it fails if the disk holds anything that is known.
-async fn find_old(disk: &Disk, force: bool) -> Result<Option<Superblock>, VolumeError> {
-    if !force && let Some(occupant) = occupant::find(disk).await? {
+async fn find_old(disk: &Disk, layout: &Superblock, force: bool) -> Result<Option<Superblock>, VolumeError> {
+    if !force && let Some(occupant) = occupant::find(disk, layout).await? {
         return Err(VolumeError::Occupied(occupant));
     }
     let first = read_sector(disk, 0, READ_PATIENCE).await?.ok_or_else(unreadable_first_sector)?;

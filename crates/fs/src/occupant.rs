@@ -3,7 +3,10 @@
 //! Only marks that other software is known to leave count. A new LUN need not read as zeros.
 
 use allmend_device::Disk;
-use allmend_format::{BLOCK_BYTES, Superblock, SuperblockError};
+use allmend_format::slot::Control;
+use allmend_format::{
+    BLOCK_BYTES, Block, InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock, SuperblockError, VolumeId,
+};
 
 const KIB: usize = 1024;
 
@@ -27,8 +30,8 @@ const MARKS: [(&str, usize, &[u8]); 13] = [
 /// All the marks lie within this much of the disk's start.
 const MARKED_BYTES: usize = 1024 * KIB + BLOCK_BYTES;
 
-/// What `disk` holds, in words, if anything.
-pub async fn find(disk: &Disk) -> Result<Option<&'static str>, allmend_device::Error> {
+/// What `disk` holds, in words, if anything. `layout` is that of any volume.
+pub async fn find(disk: &Disk, layout: &Superblock) -> Result<Option<&'static str>, allmend_device::Error> {
     let start = disk.read(0, MARKED_BYTES).await?;
     let is_ours = |block: &[u8]| Superblock::decode(block) != Err(SuperblockError::NotAllmend);
     if is_ours(&start) {
@@ -39,6 +42,28 @@ pub async fn find(disk: &Disk) -> Result<Option<&'static str>, allmend_device::E
     }
     let last_block = disk.capacity_bytes() / BLOCK_BYTES as u64 - 1;
     let copy = disk.read(last_block * BLOCK_BYTES as u64, BLOCK_BYTES).await?;
-    Ok(is_ours(&copy)
-        .then_some("an Allmend volume that has lost its first block, which `allmend fsck` can mend"))
+    if is_ours(&copy) {
+        return Ok(Some("an Allmend volume that has lost its first block, which `allmend fsck` can mend"));
+    }
+    Ok(was_mounted(disk, layout, &start).await?.then_some(
+        "an Allmend volume that has lost its first block, which `allmend fsck --old-size` can mend if the disk has been enlarged",
+    ))
+}
+
+/// Whether a node has used a control sector or the first ledger, which have the same places on every volume. A `mkfs`
+/// that was cut short leaves them unused.
+async fn was_mounted(disk: &Disk, layout: &Superblock, start: &[u8]) -> Result<bool, allmend_device::Error> {
+    let (controls, _) = start[layout.control_offset(Slot(0)) as usize..].as_chunks::<SECTOR_BYTES>();
+    let has_used_slot = (0..SLOTS_MAX)
+        .zip(controls)
+        .filter_map(|(slot, sector)| Control::decode(sector, VolumeId::of_sector(sector), slot))
+        .any(|control| control.generation > 1 || control.tenant.is_some());
+    let ledger = match disk.read(layout.ledger_page(Slot(0), 0).offset(), BLOCK_BYTES).await {
+        Err(allmend_device::Error::Medium(_)) => return Ok(has_used_slot),
+        read => read?,
+    };
+    let is_used = |image: &[u8; BLOCK_BYTES]| {
+        Block::resembles(image, layout.volume) && Block::from_image(image).version() > 0
+    };
+    Ok(has_used_slot || ledger.first_chunk().is_some_and(is_used))
 }
