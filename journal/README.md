@@ -209,6 +209,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A repair fenced nodes that had just mounted](bug-a-repair-fenced-nodes-that-had-just-mounted.md)
+- [A repair named only a hundred files](bug-a-repair-named-a-hundred-files.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [After a restart on a full thin disk, every change hung for good](bug-a-restart-on-a-full-thin-disk-hung.md)
 - [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)

@@ -1,4 +1,4 @@
-//! What can be wrong with a volume, and a list of it that stays small however much is.
+//! What can be wrong with a volume, and a list of it that is long only if much data is lost.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -6,7 +6,7 @@ use std::fmt;
 use allmend_format::{BlockAddr, Extent, FileId, GroupId, Slot};
 use serde::Serialize;
 
-/// How many findings of one kind are described. The rest are only counted.
+/// How many findings of one kind are described. The rest are only counted, unless they may cost data.
 const DESCRIBED_MAX: u64 = 100;
 
 /// A kind of damage.
@@ -100,6 +100,18 @@ impl fmt::Display for Subject {
     }
 }
 
+/// Whether a repair of this may lose a file or change its bytes, so that it must be restored.
+fn may_cost_data(problem: Problem, subject: Subject) -> bool {
+    use Problem::*;
+    match problem {
+        BadBlock | TreeOrder | TreeVersion | BadItem | SizeOverUnwritten | DanglingName => {
+            matches!(subject, Subject::Inode(_))
+        }
+        OwnedTwice => true,
+        _ => false,
+    }
+}
+
 /// One piece of damage.
 #[derive(Clone, Debug, Serialize)]
 pub struct Finding {
@@ -129,7 +141,7 @@ impl fmt::Display for Finding {
 pub struct Findings {
     /// How much there is of each kind.
     pub counts: BTreeMap<Problem, u64>,
-    /// The first hundred of each kind.
+    /// The first hundred of each kind, and all that may cost data.
     pub described: Vec<Finding>,
     /// How many of those have been [announced](crate::Options::announce), and are not displayed again.
     #[serde(skip)]
@@ -153,9 +165,9 @@ impl Findings {
     }
 
     pub(crate) fn note(&mut self, problem: Problem, subject: impl Into<Subject>, detail: impl fmt::Display) {
-        if self.count(problem) {
-            let (subject, detail) = (subject.into(), detail.to_string());
-            self.described.push(Finding { problem, subject, path: None, detail });
+        let subject = subject.into();
+        if self.count(problem, subject) {
+            self.described.push(Finding { problem, subject, path: None, detail: detail.to_string() });
         }
     }
 
@@ -166,20 +178,21 @@ impl Findings {
     }
 
     /// Counts one more, and says whether it is to be described.
-    fn count(&mut self, problem: Problem) -> bool {
+    fn count(&mut self, problem: Problem, subject: Subject) -> bool {
         let count = self.counts.entry(problem).or_default();
         *count += 1;
-        *count <= DESCRIBED_MAX
+        *count <= DESCRIBED_MAX || may_cost_data(problem, subject)
     }
 
-    pub(crate) fn absorb(&mut self, other: Self) {
+    pub(crate) fn absorb(&mut self, mut other: Self) {
         for finding in other.described {
-            if self.count(finding.problem) {
+            other.counts.entry(finding.problem).and_modify(|count| *count -= 1);
+            if self.count(finding.problem, finding.subject) {
                 self.described.push(finding);
             }
         }
         for (problem, count) in other.counts {
-            *self.counts.entry(problem).or_default() += count.saturating_sub(DESCRIBED_MAX);
+            *self.counts.entry(problem).or_default() += count;
         }
     }
 }

@@ -104,3 +104,20 @@ fn a_finding_gives_the_path() {
         assert!(report.contains("(/docs/pipe): its checksum is wrong"), "{report}");
     });
 }
+
+#[test]
+fn a_repair_names_every_file_that_it_removes() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let (fs, mut files) = (specimen.mount().await.unwrap(), Vec::new());
+        for number in 0..150 {
+            let new = allmend_fs::NewFile::of(FileKind::Fifo, 0o600);
+            files.push(fs.make(fs.root(), format!("doomed{number}").as_bytes(), new).await.unwrap().file);
+        }
+        fs.unmount().await.unwrap();
+        files.iter().for_each(|file| specimen.flip_bit(file.block().offset() + 3000));
+        let report = specimen.repair().await.unwrap();
+        assert_eq!(report.found.counts[&BadBlock], 150);
+        let text = report.to_string();
+        assert_eq!((0..150).filter(|number| text.contains(&format!("(/doomed{number})"))).count(), 150);
+    });
+}
