@@ -238,6 +238,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
 - [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bug-an-ended-program-said-etxtbsy.md)
 - [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
+- [An interrupted growth hid the only copy of the superblock](bug-an-interrupted-growth-hid-the-only-copy.md)
 - [A sticky bit that another node had cleared still refused `fsetxattr`](bug-an-old-sticky-bit-refused-an-attribute.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
 - [An unfinished hole could keep its blocks for good](bug-an-unfinished-hole-kept-its-blocks.md)

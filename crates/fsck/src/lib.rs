@@ -13,6 +13,7 @@ mod claims;
 mod contents;
 mod exclusive;
 mod finding;
+mod growth;
 mod inspect;
 mod journals;
 mod ledgers;

@@ -7,7 +7,7 @@ use allmend_format::{
 };
 
 use crate::volume::Volume;
-use crate::{Error, Result, Unreadable};
+use crate::{Error, Result, Unreadable, growth};
 
 /// The volume's superblock, and which of its two places does not hold it.
 pub(crate) struct Found {
@@ -57,14 +57,18 @@ async fn is_genuine(disk: &Disk, unreadable: &Unreadable, copy: &Superblock) -> 
     is_sealed(disk, unreadable, copy, copy.ledger_page(Slot(0), 0)).await
 }
 
-/// Whether there is a group or a slot that `copy` does not know of. A growth leaves the old copy where it was,
-/// and a repair from that would cut off all that has been added.
+/// Whether the volume may have something in a group or a slot that `copy` does not know of. A growth leaves the old copy
+/// where it was, and a repair from that would cut off all that has been added. But one that was cut short may have laid
+/// out new parts and written no other copy.
 async fn has_grown_past(disk: &Disk, unreadable: &Unreadable, copy: &Superblock) -> Result<bool> {
     let header = (copy.groups < copy.groups_max).then(|| copy.group_header(GroupId(copy.groups)));
     let ledger = (copy.slots < copy.slots_max).then(|| copy.ledger_page(Slot(copy.slots), 0));
     for addr in header.into_iter().chain(ledger) {
         if is_sealed(disk, unreadable, copy, addr).await? {
-            return Ok(true);
+            let last = BlockAddr(disk.capacity_bytes() / BLOCK_BYTES as u64 - 1);
+            let later = read(disk, unreadable, last.offset()).await?;
+            return Ok(later.is_ok_and(|(later, _)| later.volume == copy.volume)
+                || !growth::is_unused(disk, copy).await?);
         }
     }
     Ok(false)
@@ -79,7 +83,15 @@ pub(crate) async fn check_unchanged(
 ) -> Result<bool> {
     match read_first(disk, unreadable).await? {
         Ok((superblock, _)) if superblock != *found => Err(Error::Grown),
-        read => Ok(read.is_ok_and(|(_, is_marked)| is_marked)),
+        Ok((_, is_marked)) => Ok(is_marked),
+        // A node that was still at work may have used what a growth had added.
+        Err(_)
+            if found.blocks < disk.capacity_bytes() / BLOCK_BYTES as u64
+                && has_grown_past(disk, unreadable, found).await? =>
+        {
+            Err(Error::OutdatedCopy)
+        }
+        Err(_) => Ok(false),
     }
 }
 

@@ -246,6 +246,62 @@ fn the_superblock_is_mended_from_the_disks_old_end_only_until_the_volume_has_gro
     });
 }
 
+async fn repair_from_the_old_end(rig: &Rig) -> allmend_fsck::Result<allmend_fsck::Report> {
+    let options =
+        allmend_fsck::Options { repair: true, old_disk_bytes: Some(256 * MIB), ..Default::default() };
+    allmend_fsck::check(&connect(rig).await, options).await
+}
+
+#[test]
+fn the_superblock_is_mended_from_the_disks_old_end_after_a_growth_that_wrote_no_copy() {
+    on_enlarged_disk((), async |rig| {
+        let (nodes, frames) = two_nodes_with_files(rig).await;
+        let killed = strike_at(("fs.grow.before_layout", 0), Fault::Kill);
+        start_growing(rig, &nodes[0]);
+        killed.await;
+        nodes.iter().for_each(|node| rig.kill(node));
+        rig.disk.poke(100, b"damage");
+        assert!(repair_from_the_old_end(rig).await.unwrap().is_sound());
+        finish_and_use(rig, &rig.mount().await, &frames).await;
+    });
+}
+
+/// The disk is enlarged once more, so that the later copy is not found. After a kill, only a journal knows of the use.
+#[test]
+fn the_old_copy_of_the_superblock_is_refused_once_anything_new_has_been_used() {
+    for (slots, is_killed) in [(None, false), (None, true), (Some(SLOTS), false), (Some(SLOTS), true)] {
+        on_volume(256 * MIB, async |rig| {
+            let mut config = allmend_fs::Config::default();
+            (config.journal.checkpoint_at_percent, config.journal.checkpoint_after) =
+                (100, Duration::from_secs(3600));
+            let mut nodes = vec![rig.mount_with(config).await];
+            rig.disk.enlarge(DISK_BYTES);
+            nodes[0].run(async move |fs| fs.grow(slots).await.unwrap()).await;
+            if slots.is_some() {
+                nodes.extend(Frames::default().add_from_a_new_slot(rig).await);
+            } else {
+                let allocate = async |fs: &allmend_fs::Fs| {
+                    let file = create(fs, fs.root(), "large").await.unwrap();
+                    fs.allocate(&file, allmend_fs::Allocate::Reserve { keep_size: false }, 0, 300 * MIB)
+                        .await
+                        .unwrap();
+                    fs.sync().await.unwrap();
+                };
+                nodes[0].run(allocate).await;
+            }
+            for node in &nodes {
+                if is_killed { rig.kill(node) } else { rig.unmount(node).await }
+            }
+            let sound = rig.disk.peek(0, SECTOR_BYTES);
+            rig.disk.enlarge(2 * DISK_BYTES);
+            rig.disk.poke(100, b"damage");
+            let refusal = repair_from_the_old_end(rig).await;
+            assert!(matches!(refusal, Err(allmend_fsck::Error::OutdatedCopy)), "{refusal:?}");
+            rig.disk.poke(0, &sound);
+        });
+    }
+}
+
 #[test]
 fn a_copy_of_the_superblock_that_is_a_step_ahead_is_no_damage() {
     on_enlarged_disk((), async |rig| {
