@@ -154,6 +154,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A 32-bit program's call was taken for another, and its read or append was lost](bug-a-32-bit-call-was-taken-for-another.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bug-a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
+- [A check found no room to replay](bug-a-check-found-no-room-to-replay.md)
 - [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)

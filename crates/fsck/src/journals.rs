@@ -15,9 +15,9 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use allmend_cluster::{Exclusive, Fenced, Replay};
-use allmend_device::Disk;
+use allmend_device::{Disk, Error as DiskError};
 use allmend_format::record::Head;
-use allmend_format::{SECTOR_BYTES, Slot, Superblock};
+use allmend_format::{BLOCK_BYTES, SECTOR_BYTES, Slot, Superblock};
 use allmend_journal::{Error as JournalError, discard, replay, replay_offline, scan};
 use futures::future::try_join_all;
 
@@ -37,7 +37,7 @@ pub(crate) async fn empty_all(
 ) -> Result<Findings> {
     let (disk, superblock) = (volume.disk.raw(), &volume.superblock);
     let (dead, mut left) = (exclusive.unrecovered(), Findings::default());
-    let mut failures = recover(disk, superblock, exclusive).await?;
+    let mut failures = recover_making_room(volume, exclusive).await?;
     for slot in unclosed(&volume.afresh()).await? {
         if !failures.contains_key(&slot) {
             let failure = close_stray(disk, superblock, slot, options.repair, &mut report.found).await.err();
@@ -71,6 +71,34 @@ pub(crate) async fn empty_all(
     let unrecovered = exclusive.unrecovered();
     report.replayed = dead.into_iter().filter(|node| !unrecovered.contains(node)).collect();
     Ok(left)
+}
+
+/// Like [`recover`]. A replay that finds a thin disk full gets the storage of the closed journals, since no node is
+/// there to share its reserve.
+async fn recover_making_room(volume: &Volume, exclusive: &mut Exclusive) -> Result<Failures> {
+    let (disk, superblock) = (volume.disk.raw(), &volume.superblock);
+    let mut untouched = Vec::from_iter(superblock.all_slots());
+    loop {
+        let failures = recover(disk, superblock, exclusive).await?;
+        if !failures.values().any(|error| *error == JournalError::Disk(DiskError::NoSpace)) {
+            return Ok(failures);
+        }
+        let volume = volume.afresh();
+        let open = unclosed(&volume).await?;
+        let closed = Vec::from_iter(
+            untouched.extract_if(.., |slot| !open.contains(slot) && !failures.contains_key(slot)),
+        );
+        if closed.is_empty() {
+            return Ok(failures);
+        }
+        for area in closed.into_iter().map(|slot| superblock.journal_area(slot)) {
+            // The last block has the copy of the head.
+            match volume.disk.unmap(area.start, area.end - area.start - BLOCK_BYTES as u64).await {
+                Err(DiskError::Medium(_) | DiskError::Rejected(_)) => {}
+                unmapped => unmapped?,
+            }
+        }
+    }
 }
 
 /// Recovers the dead, as far as their journals can be replayed.

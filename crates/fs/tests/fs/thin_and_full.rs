@@ -496,3 +496,25 @@ fn so_it_can_if_its_ring_was_once_marked_as_unmapped() {
         });
     }
 }
+
+#[test]
+fn a_check_replays_with_the_storage_of_closed_journals_if_the_dead_nodes_reserve_is_too_little() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let make = async |fs: &Fs| {
+            for number in 0..40 {
+                put(fs, fs.root(), &number.to_string(), b"kept").await.unwrap();
+            }
+            fs.sync().await.unwrap();
+        };
+        node.run(make).await;
+        rig.kill(&node);
+        sleep(SECOND).await;
+        let disk = connect(&rig.disk).await;
+        let closed = read_superblock(&disk).await.unwrap().journal_area(Slot(3));
+        rig.disk.poke(closed.start, &noise(1, 3 * MIB));
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes() - MIB);
+        let report = allmend_fsck::check(&disk, Default::default()).await.unwrap();
+        assert!(report.is_clean() && report.usage.files == 40, "{report}");
+    });
+}
