@@ -154,6 +154,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A 32-bit program's call was taken for another, and its read or append was lost](bug-a-32-bit-call-was-taken-for-another.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bug-a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
+- [A check found no room to replay](bug-a-check-found-no-room-to-replay.md)
 - [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)
@@ -205,10 +206,12 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
 - [A refused reset kept a node off a controller that had come back](bug-a-refused-reset-kept-a-node-off-a-controller.md)
 - [A write that a full thin disk refused had overwritten old bytes](bug-a-refused-write-had-overwritten-bytes.md)
+- [A remount found its port taken](bug-a-remount-found-its-port-taken.md)
 - [An open directory that had been removed said `ESTALE`](bug-a-removed-open-directory-said-estale.md)
 - [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A repair fenced nodes that had just mounted](bug-a-repair-fenced-nodes-that-had-just-mounted.md)
+- [A repair named only a hundred files](bug-a-repair-named-a-hundred-files.md)
 - [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
 - [After a restart on a full thin disk, every change hung for good](bug-a-restart-on-a-full-thin-disk-hung.md)
 - [A truncate by io_uring beside an `mmap` hung the file on every node](bug-a-rings-truncate-waited-for-a-mapping.md)
@@ -238,6 +241,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
 - [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bug-an-ended-program-said-etxtbsy.md)
 - [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
+- [An interrupted growth hid the only copy of the superblock](bug-an-interrupted-growth-hid-the-only-copy.md)
 - [A sticky bit that another node had cleared still refused `fsetxattr`](bug-an-old-sticky-bit-refused-an-attribute.md)
 - [An open file was judged by its old mode, in a stall](bug-an-open-file-was-judged-by-its-old-mode.md)
 - [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
@@ -339,5 +343,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A journal that could not be replayed held calls for ever](bug-unreadable-journal-holds-calls-for-ever.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bug-unreadable-sector-stops-mounts-and-repair.md)
 - [No node could mount while the disk could not read sector 0](bug-unreadable-superblock-stops-mounts.md)
+- [`up` formatted a damaged volume](bug-up-formatted-a-damaged-volume.md)
+- [`up` hid that it killed nodes](bug-up-hid-that-it-killed-nodes.md)
 - [A mapped file stood still for 10 to 45 s while two nodes truncated it](bug-write-back-was-taken-for-its-senders-next-call.md)
 - [One node with a wrong MTU got every healthy node fenced](bug-wrong-mtu-gets-healthy-nodes-fenced.md)
