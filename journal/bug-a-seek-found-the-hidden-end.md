@@ -18,6 +18,8 @@ The node first waits for the seeks that it has answered, as it does before any o
 
 It also posts each such seek on the board that it shares with the watchdog, until its thread has run. The watchdog drops a file's pages at once, but waits for that thread before it raises the size. Other files do not wait.
 
+At first it waited 0.2 s for each seek from outside the node's PID namespace, however old. An independent tester showed that a few hundred of those left the old end for good. They now share one wait ([old_seeks_from_outside.py](../tests/known-bugs/bytes/old_seeks_from_outside.py)).
+
 ## Cost
 
 Until that thread has run, `sendfile` on the dead mount finds the file's old end. That is usually some milliseconds, and 0.2 s for a caller from outside the node's PID namespace.

@@ -12,8 +12,9 @@ A node keeps a file's lock until a thread that has punched it is heard from. Tha
 
 ## Fix
 
-A thread that `/proc` shows asleep outside any system call is overtaken, like one that waits for something else than a page (`callers::may_wait_for_page`). That takes under a second. A node that may not trace the thread still waits the 10 s.
+A thread that `/proc` shows asleep outside any system call is overtaken, like one that waits for something else than a page (`callers::may_wait_for_page`). That takes about a second.
+A second tester got the same stall with `sendfile` in place of the fault. So a thread is also overtaken if its stack shows that it is not clearing the page that it waits for. Only root's node on the host may read stacks; any other can still wait the 10 s.
 
 ## Test
 
-`punches_and_faults_in_two_files_do_not_stop_two_nodes`, in `cli/tests/mapping.rs`.
+`punches_and_faults_in_two_files_do_not_stop_two_nodes` and `nor_do_punches_and_sendfiles`, in `cli/tests/mapping.rs`.

@@ -275,6 +275,21 @@ fn an_fsync_of_any_directory_makes_stores_durable() {
 /// page that another job has asked for, and send nothing.
 #[test]
 fn punches_and_faults_in_two_files_do_not_stop_two_nodes() {
+    punch_two_files_and(|_, mapping, offset| _ = mapping.get(offset));
+}
+
+#[test]
+fn nor_do_punches_and_sendfiles() {
+    if fs::read("/proc/self/stack").is_err() {
+        return allmend_env::skipped("no thread's stack can be read here");
+    }
+    let null = File::options().write(true).open("/dev/null").unwrap();
+    punch_two_files_and(|file, _, offset| {
+        assert_eq!(rustix::fs::sendfile(&null, file, Some(&mut (offset as u64)), 1), Ok(1));
+    });
+}
+
+fn punch_two_files_and(look: impl Fn(&File, &Mapping, usize) + Sync) {
     const BYTES: usize = 7 * PAGE;
     let (farm, names) = (Farm::new(2), ["left", "right"]);
     names.iter().for_each(|name| fs::write(farm.path(0, name), [b'x'; BYTES]).unwrap());
@@ -292,7 +307,7 @@ fn punches_and_faults_in_two_files_do_not_stop_two_nodes() {
                 let punch = rustix::fs::FallocateFlags::PUNCH_HOLE | rustix::fs::FallocateFlags::KEEP_SIZE;
                 rustix::fs::fallocate(&files[which], punch, offset as u64, 1000).unwrap();
             } else {
-                mappings[which].get(offset);
+                look(&files[which], &mappings[which], offset);
             }
             longest = longest.max(began.elapsed() - call);
         }

@@ -422,8 +422,9 @@ fn a_lock_that_has_gone_void_is_given_up_though_a_truncator_sleeps_on_a_page() {
     farm.shell("echo first >1/file; sync 1/file");
     let (node, file) = (farm.node(0), File::open(farm.path(0, "file")).unwrap());
     let other = File::options().write(true).open(farm.path(1, "file")).unwrap();
+    // The news is late, so the fill finds the old size.
+    node.set_failpoints("fs.shrinking.heard hold\nfuse.fill.after_size hold");
     other.set_len(0).unwrap();
-    node.set_failpoints("fuse.fill.after_size hold");
     let (_outlet, inlet) = std::io::pipe().unwrap();
     let took = std::thread::scope(|scope| {
         let sender = scope.spawn(|| sendfile(&inlet, &file, Some(&mut 0), 6));

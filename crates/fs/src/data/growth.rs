@@ -195,6 +195,7 @@ impl Fs {
             fs.is_open(file)
         });
         self.serve(peers::SHRUNK, async |fs, _, (file, size): (FileId, u64)| {
+            failpoint("fs.shrinking.heard").await;
             if let Some(kernel) = fs.kernel_cache() {
                 kernel.shrunk(file, size).await;
             }

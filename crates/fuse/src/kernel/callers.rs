@@ -111,12 +111,15 @@ pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
 /// See [`Kernel::may_wait_for_page`](super::Kernel::may_wait_for_page). `wchan` names the function in which it sleeps, or says 0.
 pub fn may_wait_for_page(thread: u32) -> bool {
     let place = read(thread, "wchan").and_then(|it| String::from_utf8(it).ok());
-    place.is_none_or(|it| it == "0" || it.contains("folio") || it.contains("page")) && !is_in_a_fault(thread)
+    place.is_none_or(|it| it == "0" || it.contains("folio") || it.contains("page")) && !has_gone_on(thread)
 }
 
-/// Whether `thread` sleeps outside any call. A ring's worker shows the same, but has no address in the program.
-fn is_in_a_fault(thread: u32) -> bool {
-    read(thread, "syscall").is_some_and(|line| line.starts_with(b"-1 ") && !line.ends_with(b" 0x0\n"))
+/// Whether `thread` sleeps on a page that it wants to use, and not to clear. Without its stack, that shows only if it is outside
+/// any call. A ring's worker shows the same, but has no address in the program.
+fn has_gone_on(thread: u32) -> bool {
+    let clears = |stack: &str| stack.contains("truncate_") || stack.contains("invalidate_inode_pages");
+    stack(thread).is_some_and(|it| it.contains("folio_wait") && !clears(&it))
+        || read(thread, "syscall").is_some_and(|line| line.starts_with(b"-1 ") && !line.ends_with(b" 0x0\n"))
 }
 
 /// The mappings of `thread`, without their paths: a user can have gigabytes of those.

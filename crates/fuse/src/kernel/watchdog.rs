@@ -31,6 +31,7 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, 
 use rustix::process::{Pid, WaitOptions};
 use zerocopy::{FromBytes, IntoBytes};
 
+use super::WAIT_FOR_UNSEEN;
 use super::abi::{self, InHeader, InvalidateInodeOut, NodeId, Opcode, OutHeader, StoreOut};
 use super::board::{Board, Notices, SharedMemory};
 use super::combing::comb;
@@ -147,11 +148,15 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
         }
         // From Linux 6.9 the requests that the node had read can be put back in the queue.
         let has_all_requests = send(abi::NOTIFY_RESEND, 0, &[]);
-        let seeks_until = now() + SEEKS_MAX;
+        let (seeks_until, unseen_until) = (now() + SEEKS_MAX, now() + WAIT_FOR_UNSEEN);
         // In this order, or the last page would show zeros past the true end.
         let retire = |inode| {
             drop_pages(inode);
-            notices.outlast_seeks(inode, |thread| block_until_run(thread, seeks_until));
+            notices.outlast_seeks(inode, |thread| match thread {
+                // One wait does for all of these, of which the board can have thousands.
+                0 => thread::sleep(unseen_until.saturating_duration_since(now())),
+                _ => block_until_run(thread, seeks_until),
+            });
             raise_size(inode);
         };
         sweep(notices, retire, refuse_requests, false, seeks_until);
