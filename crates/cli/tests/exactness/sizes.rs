@@ -414,3 +414,22 @@ fn a_reader_finds_the_end_where_another_nodes_truncate_has_put_it() {
     drop(reader);
     farm.finish();
 }
+
+/// The lookup gives the old size, and the truncate finds nobody to tell.
+#[test]
+fn so_does_one_whose_open_overlaps_the_truncate() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "log"), [b'x'; 1000]).unwrap();
+    let writer = read_write(&farm.path(1, "log"));
+    farm.node(0).set_failpoints("fuse.open.begin hold");
+    let reader = std::thread::scope(|scope| {
+        let opener = scope.spawn(|| File::open(farm.path(0, "log")).unwrap());
+        farm.node(0).wait_for_failpoint("fuse.open.begin");
+        writer.set_len(100).unwrap();
+        farm.node(0).clear_failpoints();
+        opener.join().unwrap()
+    });
+    wait_until("the new end", || rustix::io::ioctl_fionread(&reader) == Ok(100));
+    drop((reader, writer));
+    farm.finish();
+}
