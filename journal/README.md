@@ -148,6 +148,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [`syncfs` returns with nothing durable](bug-syncfs-makes-nothing-durable.md)
 - [The kernel refuses a rename for two files that never existed together](bug-the-kernel-refuses-a-rename-by-two-lookups.md)
 - [A write that was on the wire lands after the fence, if the reservation goes too](bug-write-on-the-wire-outlives-the-fence.md)
+- [link said ENOENT of a file that has a name](bug-link-misses-a-file-that-has-a-name.md)
 
 ### Fixed
 
@@ -278,7 +279,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [Files that are opened just as they lose their names stop all deleting on a node](bug-late-opens-stop-deleting.md)
 - [A node does not leave while a job follows a log by `sendfile`](bug-leaving-hangs-beside-a-followed-log.md)
 - [A node that left lost stores to mappings, and exited with 0](bug-leaving-lost-stores.md)
-- [link said ENOENT of a file that has a name](bug-link-misses-a-file-that-has-a-name.md)
 - [A wait for `flock` or `fcntl` starved](bug-lock-waiter-starves.md)
 - [A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended](bug-long-append-by-flag-overwrote-itself.md)
 - [After a repair that lost a commit, a file showed another's bytes](bug-lost-commit-shows-another-files-bytes.md)

@@ -1,5 +1,7 @@
 # link said ENOENT of a file that has a name
 
+**Fixed in part.**
+
 ## How it showed
 
 Seed 70005828 of `--syscalls`. A `link` has found its source, and a rename on the same node replaces that name. Another node has given the file a further name during that rename, by a link
@@ -22,6 +24,7 @@ It does not for an `O_PATH` descriptor, or for a `link` that has only just found
 ## Test
 
 `a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to` and `an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to`, in `crates/cli/tests/renaming.rs`. The simulator no longer excuses the refusal.
+`so_can_one_that_only_a_path_descriptor_holds` is expected to fail.
 
 ## Cost
 

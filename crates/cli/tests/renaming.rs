@@ -544,10 +544,23 @@ fn a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to() {
 
 #[test]
 fn an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to() {
+    link_after_a_removal(rustix::fs::OFlags::RDONLY);
+}
+
+#[test]
+fn so_can_one_that_only_a_path_descriptor_holds() {
+    allmend_env::known_race("bug-link-misses-a-file-that-has-a-name", "the file has a name", || {
+        link_after_a_removal(rustix::fs::OFlags::PATH);
+    });
+}
+
+fn link_after_a_removal(how: rustix::fs::OFlags) {
     let farm = Farm::new(2);
     // Set-user-ID, or the check of `protected_hardlinks` would fetch the count anew.
     farm.shell("touch 0/old; chmod u+s 0/old");
-    let old = File::open(farm.path(1, "old")).unwrap();
+    let old =
+        rustix::fs::open(farm.path(1, "old"), how | rustix::fs::OFlags::CLOEXEC, rustix::fs::Mode::empty())
+            .unwrap();
     farm.node(1).set_failpoints("fuse.remove.begin hold");
     thread::scope(|scope| {
         scope.spawn(|| fs::remove_file(farm.path(1, "old")).unwrap());
