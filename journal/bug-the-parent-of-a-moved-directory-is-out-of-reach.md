@@ -19,7 +19,17 @@ Only a lookup moves a dentry behind the kernel's back, and it merely tries the o
 ## What was tried
 
 Waiting longer [made calls hold each other up](bug-a-job-stood-still-in-a-moved-directory.md), since a request does not say whether its caller has a lock.
-Not built: the node could repeat the rename on its own mount, and answer that without doing anything. A rename waits its turn for those locks.
+
+The node could repeat the rename on its own mount, and answer that without doing anything, since a rename waits its turn for those locks. But it takes the mount's lock for renames first, and keeps that while it waits
+for the old parent (`lock_rename`). No signal ends that wait. Such a rename was made by hand, while a `mkdir` was held in the old parent for 48 s:
+
+| On that node, in directories that had no part in it | As it is | With the rename |
+|---|---|---|
+| A `rename` between two directories | 0.01 s | 42 s, until the `mkdir` ended |
+| `..` in a second directory that another node had moved | right at once | `ESTALE` after 31 s |
+
+The rename itself waited until the `mkdir` ended, so the test below would still fail. It would help where many short calls keep the parent busy, but the node cannot know that the next one to get the lock will be short.
+It does nothing for the other two cases. So it was not built: one slow directory would spread this bug to the whole mount.
 
 ## Test
 
