@@ -136,6 +136,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A file's new owner was refused a change through an old descriptor](bug-new-owner-cannot-set-an-acl.md)
 - [One mapped file that waited for a silent node stopped the saving of all stores](bug-one-file-stopped-the-saving-of-stores.md)
 - [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bug-one-path-had-two-inodes.md)
+- [A watch went deaf once the kernel had forgotten the directory above it](bug-a-watch-went-deaf-when-its-parent-was-forgotten.md)
 - [The node's own `syncfs` made `umount` say `EBUSY`](bug-own-syncfs-made-umount-fail.md)
 - [Pages stayed behind a busy one while their node was silent](bug-pages-stay-behind-a-busy-one.md)
 - [Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were](bug-reads-gave-zeros-past-the-end.md)

@@ -65,6 +65,38 @@ fn a_second_user_who_opens_only_the_path_of_a_withheld_file_gets_the_same_inode(
     });
 }
 
+/// Watches each of `watched` on node 0, has the kernel drop its unused dentries, and expects every watch to hear `script`.
+fn expect_watches_to_outlast_dentries(watched: &[&str], script: &str) {
+    let farm = Farm::new(1);
+    farm.shell("mkdir -p 0/shot/scenes; touch 0/shot/scenes/main");
+    let watch = |path: &&str| {
+        let watch = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
+        let events = inotify::WatchFlags::MODIFY | inotify::WatchFlags::CREATE;
+        inotify::add_watch(&watch, farm.path(0, path), events).unwrap();
+        watch
+    };
+    let watches = Vec::from_iter(watched.iter().map(watch));
+    for round in 0..3 {
+        // A remount drops the dentries of this mount alone.
+        farm.shell(&format!("mount -i -o remount 0; sleep 0.2; round={round}; {script}"));
+        for (watch, path) in watches.iter().zip(watched) {
+            assert!(rustix::io::read(watch, &mut [0; 1024]).is_ok(), "the watch on {path} is deaf");
+        }
+    }
+    drop(watches);
+    farm.finish();
+}
+
+#[test]
+fn a_watched_file_keeps_its_inode_when_its_directory_is_forgotten() {
+    expect_watches_to_outlast_dentries(&["shot/scenes/main"], "echo news >> 0/shot/scenes/main");
+}
+
+#[test]
+fn a_watched_directory_keeps_its_inode_when_its_parent_is_forgotten() {
+    expect_watches_to_outlast_dentries(&["shot/scenes"], "mkdir 0/shot/scenes/$round");
+}
+
 #[test]
 fn an_owner_may_change_a_withheld_file_by_a_path_descriptor_though_a_stranger_found_it_first() {
     let farm = Farm::new(2);

@@ -5,6 +5,9 @@
 //! (`fuse_entry_unlinked`), or that a directory must be moved (`d_splice_alias`). So a file that turns up under
 //! another name gets another inode, an *alias*. What concerns the file is done to all of its inodes.
 //!
+//! A watch keeps an inode but not its dentry, so the kernel can forget the parent. The inode is then an *orphan*, and
+//! is found under its name in whichever inode that directory has next.
+//!
 //! Node ids are never reused, so a request can never reach a file that took a deleted one's block.
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -111,12 +114,23 @@ impl File {
     }
 }
 
+/// An inode in which others have names.
+#[derive(Default)]
+struct Parent {
+    names: usize,
+    /// Its directory, once the kernel has forgotten it.
+    was: Option<FileId>,
+}
+
 #[derive(Default)]
 pub struct Inodes {
     by_id: FxHashMap<NodeId, Rc<Inode>>,
     /// Users choose the names, so this hash has a random key. Never walk it: a simulation would not repeat.
     by_name: HashMap<Name, Rc<Inode>>,
     files: FxHashMap<FileId, Rc<File>>,
+    parents: FxHashMap<NodeId, Parent>,
+    /// By directory, its forgotten inodes in which orphans have their names.
+    lost_parents: FxHashMap<FileId, Vec<NodeId>>,
     last_id: u64,
 }
 
@@ -153,8 +167,26 @@ impl Inodes {
 
     /// The inode that the kernel knows as `name`, if that is of `file`.
     pub fn find(&self, name: &Name, file: FileId) -> Option<Rc<Inode>> {
-        let named = self.by_name.get(name).filter(|inode| inode.file.id == file).cloned();
+        let named = self.named(name, file).or_else(|| self.named(&self.orphans_name(name, file)?, file));
         named.or_else(|| planted(Bug::OneInodeForTwoNames).then(|| self.file(file)?.inodes().pop())?)
+    }
+
+    fn named(&self, name: &Name, file: FileId) -> Option<Rc<Inode>> {
+        self.by_name.get(name).filter(|inode| inode.file.id == file).cloned()
+    }
+
+    /// What `name` was in a forgotten inode of its directory, if an orphan of `file` has that.
+    fn orphans_name(&self, name: &Name, file: FileId) -> Option<Name> {
+        let lost = self.lost_parents.get(&self.by_id.get(&name.0)?.file.id)?;
+        lost.iter().map(|parent| (*parent, name.1.clone())).find(|old| self.named(old, file).is_some())
+    }
+
+    /// Gives `name` to the inode that [`Inodes::find`] finds, if that is an orphan.
+    pub fn adopt(&mut self, name: &Name, file: FileId) -> Option<Rc<Inode>> {
+        let old = self.orphans_name(name, file).filter(|_| self.named(name, file).is_none())?;
+        let orphan = self.take_name(&old)?;
+        self.displace(name.clone(), orphan.clone());
+        Some(orphan)
     }
 
     /// Makes an inode for a reply, which is counted. It has no name yet.
@@ -195,6 +227,7 @@ impl Inodes {
         self.take_name(&name);
         inode.last_parent.set(name.0);
         inode.names.borrow_mut().push(name.clone());
+        self.parents.entry(name.0).or_default().names += 1;
         self.by_name.insert(name, inode);
     }
 
@@ -226,8 +259,25 @@ impl Inodes {
     }
 
     pub fn take_name(&mut self, name: &Name) -> Option<Rc<Inode>> {
-        let inode = self.by_name.remove(name)?;
+        let inode = self.unlist(name)?;
         inode.names.borrow_mut().retain(|other| other != name);
+        Some(inode)
+    }
+
+    /// Takes `name` out of the tables, and a parent with its last name.
+    fn unlist(&mut self, name: &Name) -> Option<Rc<Inode>> {
+        let inode = self.by_name.remove(name)?;
+        let parent = self.parents.get_mut(&name.0).expect("every name is counted");
+        parent.names -= 1;
+        if parent.names == 0
+            && let Some(Parent { was: Some(dir), .. }) = self.parents.remove(&name.0)
+        {
+            let lost = self.lost_parents.entry(dir).or_default();
+            lost.retain(|other| *other != name.0);
+            if lost.is_empty() {
+                self.lost_parents.remove(&dir);
+            }
+        }
         Some(inode)
     }
 
@@ -250,7 +300,11 @@ impl Inodes {
             return None;
         }
         for name in inode.names.borrow().iter() {
-            self.by_name.remove(name);
+            self.unlist(name);
+        }
+        if let Some(parent) = self.parents.get_mut(&id) {
+            parent.was = Some(inode.file.id);
+            self.lost_parents.entry(inode.file.id).or_default().push(id);
         }
         let mut aliases = inode.file.inodes.borrow_mut();
         aliases.remove(&id.0);

@@ -302,6 +302,13 @@ impl Adapter {
     ) -> Rc<Inode> {
         let mut inodes = self.cache.inodes.borrow_mut();
         let (uid, gid) = (request.header.uid, request.header.gid);
+        let is_free = |inode: &Inode| !is_private && !self.following.is_adrift(inode);
+        if inodes.find(name, found.file).is_some_and(|inode| is_free(&inode))
+            && let Some(orphan) = inodes.adopt(name, found.file)
+        {
+            // It has no dentry until this reply has taken effect.
+            self.note_new_inode(&orphan, request.header.thread);
+        }
         let is_sticky =
             || inodes.get(name.0).is_some_and(|dir| dir.attributes.told().mode & libc::S_ISVTX != 0);
         // Replacing a directory's inode, or an open one, would show in `getcwd` and in `/proc`.
@@ -312,7 +319,7 @@ impl Adapter {
                 && (is_sticky() || minds_owner && found.attr.is_none())
                 && inode.opens.get() == 0
         };
-        let will_do = |inode: &Inode| !is_private && !is_outgrown(inode) && !self.following.is_adrift(inode);
+        let will_do = |inode: &Inode| is_free(inode) && !is_outgrown(inode);
         if let Some(inode) = inodes.find(name, found.file).filter(|inode| will_do(inode)) {
             inodes.repeat(&inode);
             return inode;
