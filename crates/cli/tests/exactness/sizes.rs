@@ -372,6 +372,8 @@ fn shorten_on_a_detached_mount(kind: Kind, look: impl FnOnce(File)) {
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
     let file = File::open(node.path("file")).unwrap();
     rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::DETACH).unwrap();
+    // The news is late, so the call itself has to put the size right.
+    node.set_failpoints("fs.shrinking.heard hold");
     read_write(&farm.path(0, "file")).set_len(1).unwrap();
     look(file);
 }
