@@ -1,6 +1,6 @@
 # `chown(-1, -1)` left a program's set-ID bits
 
-**Open** if the file is open for writing on that node, and the node cannot see the call.
+**Open** for a stranger, and for a file with capabilities, if the file is open for writing on that node and the node cannot see the call.
 
 ## How it showed
 
@@ -14,10 +14,12 @@ The kernel leaves the clearing to the node, and this call's `SETATTR` names noth
 
 Such a request is taken for a `chown` (`SetAttr::is_empty_chown`). But `file_remove_privs` sends the same before an `fallocate`. So if the file is open for writing, the node looks in `/proc` at the caller's call.
 
+Where that shows no `chown`, the bits are cleared all the same if the caller may do so. The kernel sends the request for an `fallocate` only if that would clear them too, or if it has just removed the file's capabilities.
+
 ## What was tried
 
-Where that cannot be seen, or is a 32-bit program's, the bits stay. To guess the other way would refuse `fallocate` to a stranger who may write the file. Nobody gains a right by the bits that stay.
+In the two cases that are left, both calls send the very same requests. To guess `chown` would refuse `fallocate` to a stranger who may write the file, or make root's clear the bits. Nobody gains a right by the bits that stay.
 
 ## Test
 
-`a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused`, in `crates/cli/tests/exactness/rare_calls.rs`. There, `a_chown_that_names_nobody_is_known_for_one_though_the_node_cannot_see_its_caller` is expected to fail.
+`a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused` and the test after it, in `crates/cli/tests/exactness/rare_calls.rs`. There, `a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its_caller` is expected to fail.

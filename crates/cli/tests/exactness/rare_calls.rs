@@ -60,14 +60,41 @@ fn a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused() {
 
 #[test]
 fn a_chown_that_names_nobody_is_known_for_one_though_the_node_cannot_see_its_caller() {
-    known_bug("bug-a-chown-of-nothing-kept-the-set-id-bits", "the bits have stayed", || {
+    let farm = Farm::new(0);
+    let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
+    node.wait_until_mounted();
+    let path = node.path("program");
+    let file = File::create(&path).unwrap();
+    fchown(&file, Some(OWNER), Some(OWNER)).unwrap();
+    let mode = || file.metadata().unwrap().mode() & 0o7777;
+    set_mode(&path, 0o6755);
+    fchown(&file, None, None).unwrap();
+    assert_eq!(mode(), 0o755, "the bits have stayed");
+    set_mode(&path, 0o6755);
+    as_user(OWNER, &[], || fchown(&file, None, None).unwrap());
+    assert_eq!(mode(), 0o755, "the bits have stayed for the owner");
+
+    // The kernel sends the same request before these calls, and for root only if the file has capabilities.
+    let allocate = || sys::fallocate(&file, FallocateFlags::empty(), 0, 1);
+    for user in [OWNER, STRANGER] {
+        set_mode(&path, 0o6777);
+        assert_eq!((as_user(user, &[], allocate), mode()), (Ok(()), 0o777), "the fallocate of {user}");
+    }
+    let raw_sockets = [0x0200_0001_u32, 1 << 13, 0, 0, 0].map(u32::to_le_bytes).concat();
+    set_mode(&path, 0o6755);
+    sys::fsetxattr(&file, "security.capability", &raw_sockets, XattrFlags::empty()).unwrap();
+    assert_eq!((allocate(), mode()), (Ok(()), 0o6755), "root's fallocate");
+}
+
+#[test]
+fn a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its_caller() {
+    known_bug("bug-a-chown-of-nothing-kept-the-set-id-bits", "it was allowed", || {
         let farm = Farm::new(0);
         let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
         node.wait_until_mounted();
         let file = File::create(node.path("program")).unwrap();
         set_mode(&node.path("program"), 0o6755);
-        fchown(&file, None, None).unwrap();
-        assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o755, "the bits have stayed");
+        assert!(as_user(STRANGER, &[], || fchown(&file, None, None).is_err()), "it was allowed");
     });
 }
 

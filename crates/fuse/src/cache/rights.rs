@@ -55,6 +55,8 @@ pub struct StoredRights {
     pub last_change: Cell<Option<(Instant, u32)>>,
     /// The access ACL that it was last told.
     pub acl: RefCell<Option<Bytes>>,
+    /// Whether the file's capabilities have been removed since the last `SETATTR`.
+    pub has_lost_capabilities: Cell<bool>,
     /// Held while the node stores them.
     storing: Mutex<()>,
     /// Held while its `stat` waits for the file, and when that last ended after a long wait.
