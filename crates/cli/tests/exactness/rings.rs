@@ -16,7 +16,7 @@ use allmend_torture::calls::has_readable_io_uring;
 
 use crate::common::{Farm, Mapping, Setup, contents, wait_until};
 use crate::foreign::hold;
-use crate::rig::{PAGE, beside, read_write, test_name};
+use crate::rig::{Kind, PAGE, beside, confine, read_write, test_name};
 
 // Operations.
 const TIMEOUT: u8 = 11;
@@ -350,10 +350,14 @@ fn a_linked_append_by_flag_overwrites_no_other_nodes() {
 }
 
 fn open_directly(ring: &Ring, farm: &Farm) {
+    open_directly_with(ring, farm, libc::O_CREAT);
+}
+
+fn open_directly_with(ring: &Ring, farm: &Farm, flags: libc::c_int) {
     let path = CString::new(farm.path(0, "frame").as_os_str().as_bytes()).unwrap();
     let open = transfer(OPEN, &libc::AT_FDCWD, path.as_ptr().cast(), 0o644);
     ring.register(-1);
-    assert_eq!(ring.run(Entry { how: libc::O_CREAT | libc::O_WRONLY, slot: 1, ..open }), 0);
+    assert_eq!(ring.run(Entry { how: flags | libc::O_WRONLY, slot: 1, ..open }), 0);
 }
 
 fn write_directly(ring: &Ring, bytes: &[u8]) {
@@ -456,8 +460,51 @@ fn an_empty_file_survives_its_node_after_the_close_of_a_direct_descriptor() {
     if is_left_to_another_process() {
         return;
     }
+    expect_confirmed(b"", open_directly);
+    expect_confirmed_on(farm_that_cannot_trace(), b"", open_directly);
+}
+
+#[test]
+fn a_truncate_survives_its_node_after_the_close_of_a_direct_descriptor() {
+    if is_left_to_another_process() {
+        return;
+    }
+    expect_confirmed(b"", |ring, farm| {
+        fs::write(farm.path(0, "frame"), "old").unwrap();
+        open_directly_with(ring, farm, libc::O_TRUNC);
+    });
+}
+
+fn farm_that_cannot_trace() -> Farm {
+    let farm = Farm::new(0);
+    farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
+    farm.mount(1);
+    farm
+}
+
+#[test]
+fn a_write_through_a_direct_descriptor_survives_a_node_that_cannot_trace_its_caller() {
+    if is_left_to_another_process() {
+        return;
+    }
+    expect_confirmed_on(farm_that_cannot_trace(), b"pixels", |ring, farm| {
+        open_directly(ring, farm);
+        write_directly(ring, b"pixels");
+    });
+}
+
+#[test]
+fn a_write_survives_the_close_of_a_registered_descriptor_while_the_ordinary_one_stays_open() {
+    if is_left_to_another_process() {
+        return;
+    }
     allmend_env::known_race("bug-a-rings-close-confirmed-nothing", "the closed file", || {
-        expect_confirmed(b"", open_directly);
+        expect_confirmed(b"pixels", |ring, farm| {
+            let file = File::create(farm.path(0, "frame")).unwrap();
+            ring.register(file.as_raw_fd());
+            write_directly(ring, b"pixels");
+            file
+        });
     });
 }
 

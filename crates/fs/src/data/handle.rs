@@ -170,7 +170,7 @@ impl Fs {
     }
 
     /// Makes every transaction so far durable. Fails on a node that has stopped, whose buffers never will be.
-    pub(super) async fn commit_all(&self) -> Result<()> {
+    pub async fn commit_all(&self) -> Result<()> {
         self.journal.durable(self.journal.last()).await?;
         self.expect_unfenced()?;
         self.cluster.why_stopped().map_or(Ok(()), |_| Err(Error::Stopped))

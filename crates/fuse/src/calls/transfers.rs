@@ -194,6 +194,15 @@ impl Adapter {
         written
     }
 
+    /// Makes durable that `request` has made or truncated a file, if it may have come by a direct descriptor of `io_uring`,
+    /// whose close will not wait for us. A ring leaves every such call to a worker.
+    pub(super) async fn confirm_for_ring(&self, request: &Request) -> Result<(), Errno> {
+        if self.cache.kernel.is_ring_worker(request.header.thread) {
+            Box::pin(self.fs.commit_all()).await.map_err(errno)?;
+        }
+        Ok(())
+    }
+
     /// Puts a write in its place. Returns whether that may have been another than its offset; and if more of its call may
     /// follow, what of that has been written too. One that `is_inside` the file, as its kernel knew that, is above doubt.
     async fn put(

@@ -148,6 +148,10 @@ impl Kernel for Device {
             .boxed_local()
     }
 
+    fn is_ring_worker(&self, thread: u32) -> bool {
+        procfs::is_ring_worker(thread)
+    }
+
     fn uses_direct_descriptor(
         &self,
         thread: u32,

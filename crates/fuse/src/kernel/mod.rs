@@ -93,6 +93,11 @@ pub trait Kernel {
         Box::pin(async move { WriteCall { place, whole: None, is_last: true } })
     }
 
+    /// Whether `thread` is a worker of `io_uring`. To see that takes no right to trace it, and waits for nothing.
+    fn is_ring_worker(&self, _thread: u32) -> bool {
+        false
+    }
+
     /// Whether `thread` is changing the file with the number `ino` through a direct descriptor of `io_uring`, whose close sends
     /// no `FLUSH`. The file `has_other_writers` if it has been opened for writing more than once.
     fn uses_direct_descriptor(

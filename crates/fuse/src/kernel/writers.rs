@@ -10,7 +10,7 @@ use tokio::task::spawn_blocking;
 use super::abi::TRANSFER_BYTES_MAX;
 use super::callers::{Descriptors, Memory, is_worker, registers, stack, submissions};
 use super::dialects::FOREIGN;
-use super::procfs::read;
+use super::procfs::{is_ring_worker, read};
 use super::submissions::{Operation, Submission, Submissions};
 use super::{Place, Write, WriteCall};
 
@@ -137,7 +137,8 @@ pub fn uses_direct_descriptor(thread: u32, connection: u32, ino: u64, has_other_
     let call = registers(thread);
     // A thread that dumps core is in no call either, and has no descriptor.
     if !call.map_or_else(|| is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter) {
-        return false;
+        // Of a worker that may not be traced, only the name shows.
+        return is_ring_worker(thread);
     }
     let Some(seen) = submissions(thread, call, &Memory::of(thread)) else { return false };
     let named = || seen.all.iter().filter(|it| it.operation == Operation::Write).map(|it| it.fd);
