@@ -180,6 +180,9 @@ impl Edit<'_> {
         if part == mapping {
             return self.rewrite(mapping.key(), mapping.key(), &unwritten.encode()).await;
         }
+        if self.fields().has(Flag::Trimming) {
+            allmend_env::failpoint("fs.trimming.cut").await;
+        }
         self.unmap_next(part.index..part.end()).await?;
         self.map(unwritten).await
     }

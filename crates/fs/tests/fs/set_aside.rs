@@ -241,6 +241,7 @@ fn tear_write_back(old_blocks: u64, set_aside: &'static [Range<u64>], writes: Ve
         let (file, commits) = (handle.file(), Rc::new(Cell::new(0)));
         let counted = commits.clone();
         sim::on_failpoint(move |_, name| {
+            assert_ne!(name, "fs.trimming.cut", "that takes room, which a full volume may not have");
             counted.update(|count| count + u32::from(name == "fs.commit.before"));
             (name == "fs.commit.before" && counted.get() == 2).then_some(Fault::Delay(10 * SECOND))
         });
@@ -276,7 +277,7 @@ fn a_crash_while_holes_are_filled_leaves_the_space_set_aside_past_the_size() {
     tear_write_back(1000, &[1000..2000, 2100..2200], Vec::from_iter((0..600).step_by(2)), false);
 }
 
-/// The first write continues the file's last extent, which then reaches past the size.
+/// The first write continues the file's last extent, which must not come to reach past the size.
 #[test]
 fn a_crash_undoes_an_extension_and_leaves_the_space_that_was_set_aside_for_it() {
     for at_once in [false, true] {
