@@ -6,7 +6,8 @@
 //! file, so that the blocks come back even if nobody does.
 //!
 //! A hole that cannot be finished would stop every write to its file. So none is recorded before the disk has taken a write
-//! to its edges, and a truncate that cuts off all of a hole drops the record instead of finishing it.
+//! to its edges, and a truncate that cuts off all of a hole drops the record instead of finishing it. A write that
+//! lies wholly past such a hole goes on beside the record.
 
 use std::ops::{ControlFlow, Range};
 

@@ -42,7 +42,12 @@ impl Fs {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
-            let locked = self.growable(handle.file()).await?;
+            let locked = match self.growable(handle.file()).await {
+                Err(error @ Error::Disk(_)) if !is_last => {
+                    Box::pin(self.past_its_hole(handle.file(), at)).await?.ok_or(error)?
+                }
+                locked => locked?,
+            };
             let (offset, data) = match at {
                 WriteAt::EndAt(offset) if offset != locked.size() => return Err(Error::Displaced),
                 WriteAt::Offset(offset) | WriteAt::EndAt(offset) => (offset, data),
@@ -140,6 +145,20 @@ impl Fs {
             self.room_to_free().await?;
             interrupt::between_steps().await?;
         }
+    }
+
+    /// Locks a file whose hole cannot be finished, if a write `at` that place touches no block up to the hole's last.
+    /// An extension also rewrites the file's last block, so that must lie past it too.
+    async fn past_its_hole(&self, file: FileId, at: WriteAt) -> Result<Option<Exclusive>> {
+        let locked = self.exclusive_contents(file).await?;
+        interrupt::check()?;
+        let offset = match at {
+            WriteAt::Offset(offset) | WriteAt::EndAt(offset) | WriteAt::Within(offset) => offset,
+            WriteAt::End => locked.size(),
+        };
+        let first = offset.min(locked.fields().size.get()) / BLOCK;
+        let is_past = locked.fields().unfinished_hole().is_some_and(|hole| hole.end.div_ceil(BLOCK) <= first);
+        Ok((is_past && !locked.fields().has(Flag::Trimming)).then_some(locked))
     }
 
     /// Puts `data` in the buffer, and grows the file to at least its end even if it is empty.

@@ -89,12 +89,12 @@ fn a_checkpoints_write_that_a_hung_controller_holds_keeps_nobody_from_other_file
 }
 
 #[test]
-fn a_file_can_be_appended_to_though_the_edge_of_its_hole_went_bad_during_the_punch() {
-    known_bug("bug-a-hole-with-a-bad-edge-stops-its-file", "the append failed", || {
+fn a_file_can_be_written_anywhere_though_the_edge_of_its_hole_went_bad_during_the_punch() {
+    known_bug("bug-a-hole-with-a-bad-edge-stops-its-file", "the write failed", || {
         with_a_hole_that_cannot_be_finished(async |node, file, _| {
-            let append =
-                node.run(async move |fs| fs.write(&fs.open(file).await?.0, WriteAt::End, b"more").await);
-            append.await.expect("the append failed");
+            let write =
+                node.run(async move |fs| fs.write(&fs.open(file).await?.0, WriteAt::Offset(0), b"new").await);
+            write.await.expect("the write failed");
         });
     });
 }

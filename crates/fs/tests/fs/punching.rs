@@ -302,6 +302,29 @@ fn a_hole_that_cannot_be_finished_can_be_cut_off_and_hides_no_later_write() {
     }
 }
 
+#[test]
+fn a_file_can_be_written_past_a_hole_that_cannot_be_finished() {
+    with_a_hole_that_cannot_be_finished(async |node, file, mut expected| {
+        let calls = node.run(async move |fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            for _ in 0..2 {
+                fs.write(&handle, WriteAt::End, b"more").await.expect("the append failed");
+                expected.extend(b"more");
+            }
+            fs.write(&handle, WriteAt::Offset(7 * BLOCK), b"new").await.unwrap();
+            expected[7 * BLOCK as usize..][..3].copy_from_slice(b"new");
+            // The record would hide these.
+            for offset in [2 * BLOCK + 200, 4 * BLOCK, 6 * BLOCK] {
+                assert!(fs.write(&handle, WriteAt::Offset(offset), b"hidden").await.is_err());
+            }
+            assert!(contents(fs, file).await == expected);
+            fs.fsync(&handle).await.unwrap();
+            assert!(contents(fs, file).await == expected);
+        });
+        calls.await;
+    });
+}
+
 /// Makes a file of 500 extents.
 async fn scattered_file(node: &Node) -> FileId {
     let make = node.run(async |fs| {
