@@ -22,6 +22,9 @@ A starter asks the table who has done so, and asks those. It remembers that ther
 
 Only files with an execute bit are guarded, or every shared log would pay for it. So a program whose bits are cleared while it runs can be written. And a writer is unknown from the time when another node sets them until its next write.
 
+To register the writer of every file, in `handoff.rs`, was tried, and does refuse that start. But the registration comes before the buffer is written back, and may have to wait for a lock table on a silent third node.
+Any shared file could then be held up until that node is fenced, along with writes that are promised to be durable within a second. That follows from the code, and was not measured. The change was not kept.
+
 ## Why there is no fix for leases
 
 `fcntl(F_SETLEASE)` goes to `generic_setlease`, and sends no request.
@@ -29,7 +32,7 @@ Only files with an execute bit are guarded, or every shared log would pay for it
 ## Test
 
 `a_running_program_is_kept_from_writers_on_every_node_until_it_ends` and `a_program_does_not_start_while_another_node_has_it_open_for_writing`, in `crates/cli/tests/sharing.rs`.
-For the rest, `a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing`, in `open_bugs.rs`.
+For the rest, `a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing` and the test after it, in `open_bugs.rs`.
 
 ## Cost
 
