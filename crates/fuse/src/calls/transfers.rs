@@ -169,7 +169,8 @@ impl Adapter {
         inode.locked_anew();
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
-        let write = Write { thread, ino: file.id.block().0, offset, data, is_appender: has(libc::O_APPEND) };
+        let (is_appender, is_direct) = (has(libc::O_APPEND), has(libc::O_DIRECT));
+        let write = Write { thread, ino: file.id.block().0, offset, data, is_appender, is_direct };
         let piece = open.pieces.receive(&write);
         let (may_be_append, ahead) = match piece {
             Piece::Written => (true, None),
@@ -194,6 +195,15 @@ impl Adapter {
         written
     }
 
+    /// Makes durable that `request` has made or truncated a file, if it may have come by a direct descriptor of `io_uring`,
+    /// whose close will not wait for us. A ring leaves every such call to a worker.
+    pub(super) async fn confirm_for_ring(&self, request: &Request) -> Result<(), Errno> {
+        if self.cache.kernel.is_ring_worker(request.header.thread) {
+            Box::pin(self.fs.commit_all()).await.map_err(errno)?;
+        }
+        Ok(())
+    }
+
     /// Puts a write in its place. Returns whether that may have been another than its offset; and if more of its call may
     /// follow, what of that has been written too. One that `is_inside` the file, as its kernel knew that, is above doubt.
     async fn put(
@@ -213,8 +223,12 @@ impl Adapter {
             write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
         let may_be_cut = may_be_cut(write, kernel.page_bytes());
         let may_be_torn = may_be_cut && (write.is_appender || may_append && open.pieces.is_shared.get());
+        // Only with `O_DIRECT` can the thread have gone on to another call.
+        let is_glanced_at = may_be_cut && !(is_astray || may_be_torn || write.is_direct);
         let mut call = if is_astray || may_be_torn {
             Some(kernel.write_call(write.clone(), is_astray).await)
+        } else if is_glanced_at {
+            kernel.scattered_call(write.clone()).await
         } else {
             None
         };
@@ -262,7 +276,7 @@ impl Adapter {
         outcome.map_err(errno)?.1.announce(&self.fs).await.map_err(errno)?;
         let ahead = match data.len() > write.data.len() {
             true => Some(data.slice(write.data.len()..)),
-            false => (may_be_cut && call.is_none_or(|it| !it.is_last)).then(Bytes::new),
+            false => (may_be_cut && call.map_or(!is_glanced_at, |it| !it.is_last)).then(Bytes::new),
         };
         Ok((at != WriteAt::Offset(offset), ahead))
     }
