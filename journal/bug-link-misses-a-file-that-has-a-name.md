@@ -20,6 +20,7 @@ An ordinary user's node can reach only open files in that way. The node gives up
 
 An independent tester found the same after `link` and `unlink` on one node, with a `linkat` of the open file. So an `unlink` does likewise if the file is open by that name.
 It does not for an `O_PATH` descriptor, or for a `link` that has only just found its source, since removing a tree of hard links would then wait at each.
+Nor does either call in the root of a mount without file handles, unless the caller has the file open. A second tester showed that the node's `stat` then waited 5 s for the call itself (`the_removal_of_an_open_link_in_the_root_does_not_wait_for_itself`).
 
 ## Test
 

@@ -14,8 +14,10 @@ Here the stores were up to 0.3 s from being saved, and the survivor went by the 
 
 ## Fix
 
-Before a lock on a mapped file is given up or weakened, by an unlock, a downgrade or a close, the node makes its buffered writes durable, and then all stores to that file. The writes go first because
+Before an exclusive lock on a mapped file is given up or weakened, by an unlock, a downgrade or a close, the node makes its buffered writes durable, and then all stores to that file. The writes go first because
 the stores may refer to them. No page is dropped for this if the node can reach its mount, since a read may have pinned one.
+
+A second tester found three faults in the first version, which are mended. A signal ended a downgrade with `EINTR`. Stores were missed if their mapping had gone before the unlock. And shared locks were treated alike, which made SQLite's readers thirty times as slow.
 
 With three nodes committing, and one job and its node killed every few seconds, 78 kills lost no confirmed row and left a sound database, with `synchronous` at `EXTRA` or `NORMAL`. Before, 38 kills lost at least 20 rows.
 
@@ -36,4 +38,4 @@ A rollback journal has none of these faults.
 ## Cost
 
 Such an unlock waits for the node's buffered writes, for the kernel to send the dirty pages of all files, and for a commit. So it can wait for a silent node that holds up another mapped file.
-SQLite in WAL mode made half as many commits in the test above. A file that has no pages, or is not open for reading and writing, costs nothing.
+SQLite in WAL mode made half as many commits in the test above. A file that has never been mapped or spliced costs nothing.

@@ -159,3 +159,20 @@ fn a_caller_outside_its_nodes_container_may_enter_an_open_directory_that_was_rem
         }
     });
 }
+
+/// Such a node reaches an inode by a lookup in the root, which the removal has locked.
+#[test]
+fn the_removal_of_an_open_link_in_the_root_does_not_wait_for_itself() {
+    let farm = crate::common::Farm::new(1);
+    let node = farm.spawn(1, |command| crate::rig::confine(Kind::NoHandles, command));
+    node.wait_until_mounted();
+    let quickest = (0..3).map(|round| {
+        farm.shell(&format!("touch 1/file; ln 1/file 1/kept{round}"));
+        let _open = File::open(node.path("file")).unwrap();
+        let began = std::time::Instant::now();
+        farm.shell("unlink 1/file");
+        began.elapsed()
+    });
+    assert!(quickest.min() < Some(Duration::from_secs(4)));
+    farm.finish();
+}

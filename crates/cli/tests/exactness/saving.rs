@@ -228,3 +228,40 @@ fn sqlite_in_wal_mode_confirms_no_commit_that_dies_with_its_node() {
         assert!(!job.log().contains("rows: 0"), "the commit is lost");
     });
 }
+
+#[test]
+fn stores_under_a_lock_are_durable_though_their_mapping_went_before_the_unlock() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "index"), [0; PAGE]).unwrap();
+    let lock = File::open(farm.path(0, "index")).unwrap();
+    flock(&lock, LockExclusive).unwrap();
+    let mapping = Mapping::new(&read_write(&farm.path(0, "index")), PAGE, true);
+    mapping.set(0, 1);
+    drop(mapping);
+    flock(&lock, Unlock).unwrap();
+    farm.node(0).kill();
+    assert_eq!(fs::read(farm.path(1, "index")).unwrap()[0], 1);
+    drop(lock);
+    farm.finish();
+}
+
+#[test]
+fn no_signal_ends_a_downgrade_while_the_stores_are_saved() {
+    let script = "
+import ctypes, fcntl, mmap, os, signal
+fd = os.open('0/index', os.O_RDWR | os.O_CREAT)
+os.ftruncate(fd, 4096)
+mapping = mmap.mmap(fd, 4096)
+fcntl.flock(fd, fcntl.LOCK_EX)
+signal.signal(signal.SIGALRM, lambda *_: None)
+signal.siginterrupt(signal.SIGALRM, True)
+mapping[0] = 1
+signal.setitimer(signal.ITIMER_REAL, 0.1)
+print(ctypes.CDLL(None).flock(fd, fcntl.LOCK_SH))";
+    let farm = Farm::new(1);
+    farm.node(0).set_failpoints("fuse.write_mapped.before_write sleep:1000");
+    let mut python = Command::new("python3");
+    python.args(["-c", script]).current_dir(farm.dir().join("mnt"));
+    assert_eq!(farm.run_command(python).expect_success(), "0\n");
+    farm.finish();
+}

@@ -135,8 +135,8 @@ impl Fs {
         Ok(survey.err().map(|Obstacle(held, _)| held))
     }
 
-    /// Whether `locker` has a lock on any of these bytes, through whichever handle it was taken.
-    pub fn holds_lock(&self, handle: &Handle, locker: Locker, bytes: &Range<u64>) -> bool {
+    /// Whether `locker` has an exclusive lock on any of these bytes, through whichever handle it was taken.
+    pub fn holds_write_lock(&self, handle: &Handle, locker: Locker, bytes: &Range<u64>) -> bool {
         self.advisory.files.borrow().get(&handle.file()).is_some_and(|it| it.table.holds(locker, bytes))
     }
 

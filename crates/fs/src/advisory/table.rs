@@ -149,9 +149,9 @@ impl Table {
         }
     }
 
-    /// Whether `locker` has a lock on any of `bytes`.
+    /// Whether `locker` has an exclusive lock on any of `bytes`.
     pub fn holds(&self, locker: Locker, bytes: &Range<u64>) -> bool {
-        self.overlapping(locker, bytes).next().is_some()
+        self.overlapping(locker, bytes).any(|held| held.mode == Mode::Exclusive)
     }
 
     /// The claims of `locker` that have some of `bytes`, in order.

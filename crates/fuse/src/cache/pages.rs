@@ -56,6 +56,8 @@ pub struct Pages {
     closed_lockers: Cell<u32>,
     /// Whether any have been dropped since there was none.
     pub were_dropped: Cell<bool>,
+    /// Whether the kernel has ever written one back.
+    pub were_written: Cell<bool>,
     pub pinners: Pinners,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
     turn: RwLock<()>,

@@ -59,13 +59,22 @@ impl LockWaits {
         self.ends.take().into_values().for_each(|wait| _ = wait.send(Errno::NOTCONN));
     }
 
-    async fn run(&self, unique: u64, wait: impl Future<Output = Result<(), Errno>>) -> Result<(), Errno> {
+    /// A signal that comes during `prepare` is kept for the `wait`, and ends that only if the lock is not to be had at once.
+    async fn run(
+        &self,
+        unique: u64,
+        prepare: impl Future<Output = Result<(), Errno>>,
+        wait: impl Future<Output = allmend_fs::Result<()>>,
+    ) -> Result<(), Errno> {
         let (end, ended) = oneshot::channel();
         self.ends.borrow_mut().insert(unique, end);
-        let result = tokio::select! {
-            biased;
-            result = wait => result,
-            Ok(reason) = ended => Err(reason),
+        let result = match prepare.await {
+            Ok(()) => tokio::select! {
+                biased;
+                result = wait => result.map_err(errno),
+                Ok(reason) = ended => Err(reason),
+            },
+            failure => failure,
         };
         self.ends.borrow_mut().remove(&unique);
         result
@@ -80,7 +89,8 @@ impl Adapter {
             0 => (Locker::Fcntl(owner), bytes_of(&lock)),
             _ => (Locker::Flock(owner), Claim::WHOLE_FILE),
         };
-        let (thread, is_held) = (request.header.thread, self.fs.holds_lock(&open.handle, locker, &bytes));
+        let (thread, is_held) =
+            (request.header.thread, self.fs.holds_write_lock(&open.handle, locker, &bytes));
         let mode = match lock.kind {
             libc::F_RDLCK => Mode::Shared,
             libc::F_WRLCK => Mode::Exclusive,
@@ -107,11 +117,8 @@ impl Adapter {
         let save = async { if may_weaken { self.save_before_unlock(&open, thread).await } else { Ok(()) } };
         let take = async {
             if opcode == Opcode::Setlkw {
-                let wait = async {
-                    save.await?;
-                    self.fs.lock(&open.handle, &claim).await.map_err(errno)
-                };
-                return self.lock_waits.run(request.header.unique, wait).await;
+                let wait = self.fs.lock(&open.handle, &claim);
+                return self.lock_waits.run(request.header.unique, save, wait).await;
             }
             save.await?;
             self.fs.try_lock(&open.handle, &claim).await.map_err(errno)?.then_some(()).ok_or(Errno::AGAIN)

@@ -128,8 +128,8 @@ impl Adapter {
     /// if this node died. It fails only if that thread is killed, and can be dropped at any time.
     pub(super) async fn save_before_unlock(&self, open: &Rc<OpenFile>, thread: u32) -> Result<(), Errno> {
         let file = open.file().clone();
-        // What a drop has written back may not be durable yet.
-        if !(file.is_mapped() && (file.has_pages() || file.pages().were_dropped.get())) {
+        // What a drop or a `munmap` has written back may not be durable yet.
+        if !(file.is_mapped() && file.has_pages() || file.pages().were_written.get()) {
             return Ok(());
         }
         let this = self.cache.follower.get().and_then(|this| this.upgrade()).expect("it is in use");

@@ -303,6 +303,7 @@ impl Adapter {
         data: &[u8],
     ) -> Result<(), Errno> {
         failpoint("fuse.write_mapped.before_write").await;
+        inode.file.pages().were_written.set(true);
         let at =
             if planted(Bug::PageUndoesTruncate) { WriteAt::Offset(offset) } else { WriteAt::Within(offset) };
         if let Err(error) = self.fs.write(&open.handle, at, data).await {
