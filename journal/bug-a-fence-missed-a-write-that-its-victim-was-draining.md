@@ -64,3 +64,4 @@ None in the format. A node that dies or is fenced in such a drain now costs a re
 
 With several paths, a mount and a fence each list the keys once more. A dead node that lacks a path costs a reset if its fencer has logged in since it lost that path, as a later mount or `allmend fence` has.
 Its replay then waits for every write that the array holds. A portal group that no node can reach counts as such a path. A fencer of an older release makes no such check.
+A second tester held a bystander's write for 45 s, and such a recovery took 40 s where it had taken one ([the script](../tests/known-bugs/hangs/recovery_behind_a_bystander.py)). The check stays, since the write that it guards against would damage the volume unseen.

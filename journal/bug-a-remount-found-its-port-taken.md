@@ -13,6 +13,7 @@ An independent tester saw it in the code. With a fixed port for `--listen` or `-
 ## Fix
 
 A mount waits for up to 30 s for such a port, and logs that it does.
+A second tester started two mounts of one directory. The loser lay in wait, and mounted it again after `umount`. So the wait ends as soon as the directory has a running mount (`a_mount_that_waits_for_its_port_gives_up_once_another_has_its_directory`).
 
 ## Test
 

@@ -177,7 +177,8 @@ fn check_vacant(dir: &Path) -> Result<()> {
 }
 
 /// Gives whoever listens at `addresses` some time to go. `umount` returns before its node has left.
-async fn wait_for_ports(addresses: impl Iterator<Item = SocketAddr>) {
+/// It fails if another node mounts on `dir` meanwhile.
+async fn wait_for_ports(addresses: impl Iterator<Item = SocketAddr>, dir: &Path) -> Result<()> {
     const PATIENCE: Duration = Duration::from_secs(30);
     const POLL: Duration = Duration::from_millis(20);
     let deadline = allmend_env::now() + PATIENCE;
@@ -188,9 +189,11 @@ async fn wait_for_ports(addresses: impl Iterator<Item = SocketAddr>) {
             tracing::info!("waiting for {address}, which is in use, perhaps by a node that is leaving");
             while allmend_env::now() < deadline && is_taken().await {
                 allmend_env::sleep(POLL).await;
+                check(dir).with_context(|| format!("cannot mount on {}", dir.display()))?;
             }
         }
     }
+    Ok(())
 }
 
 async fn find_directory(fs: &Fs, path: &Path) -> Result<FileId> {
@@ -211,7 +214,7 @@ impl Args {
         let signals = QuitSignals::new()?;
         tokio::select! {
             biased;
-            () = wait_for_ports(self.listen.into_iter().chain(self.metrics)) => {}
+            waited = wait_for_ports(self.listen.into_iter().chain(self.metrics), &self.dir) => waited?,
             () = &mut quit => bail!("interrupted before {url} was mounted"),
         }
         let metrics = match self.metrics {

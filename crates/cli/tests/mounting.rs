@@ -519,3 +519,16 @@ fn a_node_and_the_disk_run_ahead_of_ordinary_programs() {
     }
     farm.finish();
 }
+
+#[test]
+fn a_mount_that_waits_for_its_port_gives_up_once_another_has_its_directory() {
+    let farm = Farm::new(0);
+    let taken = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = taken.local_addr().unwrap().to_string();
+    let late = farm.spawn(0, |command| _ = command.args(["--listen", &address]));
+    late.wait_for_log("waiting for");
+    farm.mount(0);
+    assert!(!late.wait().success());
+    assert!(late.log().contains("a running mount is there already"), "{}", late.log());
+    farm.finish();
+}
