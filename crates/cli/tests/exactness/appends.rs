@@ -375,39 +375,8 @@ os.writev(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT | os.O_APPEND), [b'a'] *
 
 #[test]
 fn a_first_append_by_flag_of_many_segments_is_not_torn() {
-    let farm = Farm::new(2);
-    let log = File::create(farm.path(0, "log")).unwrap();
-    let found = append_inside(&farm, |parts| _ = pwritev2(&log, parts, 0, ReadWriteFlags::APPEND).unwrap());
-    assert_eq!(found, "a".repeat(600) + "b", "the log");
-    drop(log);
-    farm.finish();
-}
-
-#[test]
-fn a_write_of_many_segments_at_an_offset_is_not_torn() {
-    let farm = Farm::new(2);
-    let mut log = File::create(farm.path(0, "log")).unwrap();
-    log.write_all(&[b'c'; 300]).unwrap();
-    let found = append_inside(&farm, |parts| assert_eq!((&log).write_vectored(parts).unwrap(), 600));
-    let mut expected = "c".repeat(300) + &"a".repeat(600) + "b";
-    assert_eq!(found, expected);
-    // Calls that look alike, and whose requests do, are each written once.
-    expected.pop();
-    for (count, letter) in [(512, "d"), (512, "d"), (256, "e"), (1024, "e"), (257, "f"), (300, "g")] {
-        assert_eq!(log.write_vectored(&vec![IoSlice::new(letter.as_bytes()); count]).unwrap(), count);
-        expected += &letter.repeat(count);
-    }
-    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), expected);
-    drop(log);
-    farm.finish();
-}
-
-#[test]
-fn a_write_of_many_segments_is_not_torn_though_its_caller_cannot_be_traced() {
     known_bug("bug-scattered-write-is-torn", "the log", || {
-        let farm = Farm::new(0);
-        farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
-        farm.mount(1);
+        let farm = Farm::new(2);
         let log = File::create(farm.path(0, "log")).unwrap();
         let found =
             append_inside(&farm, |parts| _ = pwritev2(&log, parts, 0, ReadWriteFlags::APPEND).unwrap());

@@ -169,8 +169,7 @@ impl Adapter {
         inode.locked_anew();
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
-        let (is_appender, is_direct) = (has(libc::O_APPEND), has(libc::O_DIRECT));
-        let write = Write { thread, ino: file.id.block().0, offset, data, is_appender, is_direct };
+        let write = Write { thread, ino: file.id.block().0, offset, data, is_appender: has(libc::O_APPEND) };
         let piece = open.pieces.receive(&write);
         let (may_be_append, ahead) = match piece {
             Piece::Written => (true, None),
@@ -223,12 +222,8 @@ impl Adapter {
             write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
         let may_be_cut = may_be_cut(write, kernel.page_bytes());
         let may_be_torn = may_be_cut && (write.is_appender || may_append && open.pieces.is_shared.get());
-        // Only with `O_DIRECT` can the thread have gone on to another call.
-        let is_glanced_at = may_be_cut && !(is_astray || may_be_torn || write.is_direct);
         let mut call = if is_astray || may_be_torn {
             Some(kernel.write_call(write.clone(), is_astray).await)
-        } else if is_glanced_at {
-            kernel.scattered_call(write.clone()).await
         } else {
             None
         };
@@ -276,7 +271,7 @@ impl Adapter {
         outcome.map_err(errno)?.1.announce(&self.fs).await.map_err(errno)?;
         let ahead = match data.len() > write.data.len() {
             true => Some(data.slice(write.data.len()..)),
-            false => (may_be_cut && call.map_or(!is_glanced_at, |it| !it.is_last)).then(Bytes::new),
+            false => (may_be_cut && call.is_none_or(|it| !it.is_last)).then(Bytes::new),
         };
         Ok((at != WriteAt::Offset(offset), ahead))
     }

@@ -45,13 +45,6 @@ pub(super) fn registers(thread: u32) -> Option<Call> {
     if is_working_for_a_ring { Some((libc::SYS_io_uring_enter, [0; 6])) } else { call }
 }
 
-/// Whether `thread` is in a `writev` with so many segments that a request may hold much less than 1 MiB of it. This reads
-/// none of its memory.
-pub(super) fn has_many_segments(thread: u32) -> bool {
-    let call = call_line(thread).and_then(|line| parse_registers(&line));
-    matches!(call, Some(((libc::SYS_writev | libc::SYS_pwritev | libc::SYS_pwritev2, [_, _, (33..), ..]), _)))
-}
-
 /// Whether `call` reads or writes a pipe, a socket or the like, and so cannot have sent a request.
 fn moves_no_files_bytes(thread: u32, (number, [fd, ..]): Call) -> bool {
     [libc::SYS_read, libc::SYS_readv, libc::SYS_write, libc::SYS_writev].contains(&number)

@@ -148,14 +148,6 @@ impl Kernel for Device {
             .boxed_local()
     }
 
-    fn scattered_call(&self, write: Write) -> LocalBoxFuture<'static, Option<WriteCall>> {
-        let look = tokio::task::spawn_blocking(move || {
-            callers::has_many_segments(write.thread).then(|| writers::write_call(&write, false))
-        });
-        // The look may wait for a `munmap` that waits for this request.
-        allmend_env::timeout(LOOK_MAX, look).map(|it| it.ok()?.ok()?).boxed_local()
-    }
-
     fn is_ring_worker(&self, thread: u32) -> bool {
         procfs::is_ring_worker(thread)
     }

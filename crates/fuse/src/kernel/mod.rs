@@ -93,11 +93,6 @@ pub trait Kernel {
         Box::pin(async move { WriteCall { place, whole: None, is_last: true } })
     }
 
-    /// The same, if that is seen to be a `writev` of many segments. This is cheaper for any other call.
-    fn scattered_call(&self, _write: Write) -> LocalBoxFuture<'static, Option<WriteCall>> {
-        Box::pin(async { None })
-    }
-
     /// Whether `thread` is a worker of `io_uring`. To see that takes no right to trace it, and waits for nothing.
     fn is_ring_worker(&self, _thread: u32) -> bool {
         false
@@ -267,8 +262,6 @@ pub struct Write {
     pub data: Bytes,
     /// Whether its descriptor has `O_APPEND`.
     pub is_appender: bool,
-    /// Whether its descriptor has `O_DIRECT`.
-    pub is_direct: bool,
 }
 
 /// What a [`Write`] does not say of its call.
