@@ -238,6 +238,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A truncate left a capability that another node had set](bug-a-truncate-left-a-capability.md)
 - [The write-back of an earlier store undid `utimes`](bug-a-write-back-undid-utimes.md)
 - [A write to a program was not durable for as long as another node was silent](bug-a-write-to-a-program-waited-for-a-silent-node.md)
+- [A write was taken for the rest of a short one, and dropped](bug-a-write-was-taken-for-the-rest-of-a-short-one.md)
 - [A request for an advisory lock waited for a dead node whose fence could not be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)
 - [An append's buffer kept a node from leaving](bug-an-appends-buffer-kept-a-node-from-leaving.md)
 - [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)

@@ -395,3 +395,27 @@ fn an_append_by_flag_goes_behind_another_nodes_append_though_its_caller_cannot_b
         assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"ab", "the log");
     });
 }
+
+/// The last segment becomes unreadable once the node has read the whole call, so the kernel sends no more of it.
+#[test]
+fn the_write_after_a_short_one_of_many_segments_is_not_taken_for_its_rest() {
+    let script = "
+import mmap, os, threading, time
+source = os.memfd_create('source')
+os.ftruncate(source, 4096)
+last, log = memoryview(mmap.mmap(source, 4096))[:10], os.open('0/log', os.O_WRONLY | os.O_CREAT)
+reader = os.open('1/log', os.O_RDONLY)
+os.write(log, b'first')
+threading.Timer(1, os.ftruncate, (source, 0)).start()
+os.writev(log, [b'a' * 10] * 256 + [last])
+os.write(log, b'NEW')
+os.fsync(log)
+print(b'NEW' in os.read(reader, 4096))
+os._exit(0)";
+    let farm = crate::common::Farm::new(2);
+    farm.node(0).set_failpoints("fuse.write.before_reply sleep:2000");
+    let mut python = std::process::Command::new("python3");
+    python.args(["-c", script]).current_dir(farm.dir().join("mnt"));
+    assert_eq!(farm.run_command(python).expect_success(), "True\n");
+    farm.finish();
+}

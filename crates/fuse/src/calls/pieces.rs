@@ -45,13 +45,14 @@ impl Pieces {
         {
             None => Piece::First,
             Some((.., written)) if written.is_empty() => Piece::PerhapsLater,
-            // If the bytes differ, another thread has changed the buffer under the call, and either will do.
-            Some((.., written)) if write.data.len() <= written.len() => {
+            // If the bytes differ, the call may have ended short, and this be the next.
+            Some((.., written)) if written.starts_with(&write.data) => {
                 if write.data.len() < written.len() {
                     self.expect(write, written.slice(write.data.len()..));
                 }
                 Piece::Written
             }
+            Some((.., written)) if write.data.len() <= written.len() => Piece::PerhapsLater,
             Some(_) => Piece::First,
         }
     }

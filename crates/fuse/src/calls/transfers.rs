@@ -175,6 +175,7 @@ impl Adapter {
             Piece::Written => (true, None),
             _ => self.put(inode, &open, &write, piece, is_inside, &sender).await?,
         };
+        failpoint("fuse.write.before_reply").await;
         if has(libc::O_DSYNC) || self.is_closed_unheard(&open, thread).await {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }

@@ -1,0 +1,19 @@
+# A write was taken for the rest of a short one, and dropped
+
+**Fixed.**
+
+## How it showed
+
+Found by an independent tester. A `writev` of over 256 segments ended short, since its last segment had become unreadable meanwhile. The thread's next write succeeded and was synced, but was not in the file. It took a write at the end of a file that another node has open.
+
+## Cause
+
+The node [writes such a call whole](bug-scattered-write-is-torn.md) with its first request, and only answers the later ones. It took any request of that thread at the next offset for one of those, whatever its bytes.
+
+## Fix
+
+A request is only answered if its bytes are those that were written. The file still has the bytes past the short count. If a program changes its buffer in the midst of such an append, the changed part is now appended as well.
+
+## Test
+
+`the_write_after_a_short_one_of_many_segments_is_not_taken_for_its_rest`, in `cli/tests/exactness/appends.rs`.
