@@ -184,6 +184,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A killed job waited behind its node's own walk](bug-a-killed-job-waited-behind-its-nodes-walk.md)
 - [After a killed rename of a directory, calls on its new name said ESTALE](bug-a-killed-rename-made-lookups-say-estale.md)
 - [A lookup that was answered late left a directory in the wrong place](bug-a-late-lookup-undid-a-move.md)
+- [An exchange of two directories returned before both had their paths on another node](bug-an-exchange-returned-before-a-path-was-back.md)
 - [A `mkfs` that was late destroyed a mounted volume](bug-a-late-mkfs-destroyed-a-mounted-volume.md)
 - [A late notification gave a file that had been cut its old size again](bug-a-late-notification-raised-a-size-again.md)
 - [Writes that had returned were lost when a thin disk filled](bug-a-leave-fails-on-a-full-thin-disk.md)

@@ -76,6 +76,31 @@ fn a_directory_follows_those_above_it_and_an_exchange_and_a_new_name_in_the_same
 }
 
 #[test]
+fn both_directories_have_their_paths_when_an_exchange_returns() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p left/dir right/dir");
+    let mut paths = ["left/dir", "right/dir"];
+    let (dirs, [one, two]) = (paths.map(|it| enter(&farm, it)), paths.map(|it| farm.path(0, it)));
+    // A dentry that is dropped then stays so for long enough to be seen.
+    farm.node(1).set_failpoints("fuse.follow.begin sleep:10");
+    let slow =
+        || farm.node(0).counter("/fuse/moves_unconfirmed") + farm.node(1).counter("/fuse/directories_hidden");
+    for _ in 0..200 {
+        let before = slow();
+        sys::renameat_with(CWD, &one, CWD, &two, RenameFlags::EXCHANGE).unwrap();
+        let seen = dirs.each_ref().map(path_of);
+        paths.reverse();
+        let expected = paths.map(|it| farm.path(1, it));
+        if slow() > before {
+            break;
+        }
+        assert_eq!(seen, expected);
+    }
+    drop(dirs);
+    farm.finish();
+}
+
+#[test]
 fn a_directory_can_be_moved_into_one_that_another_node_has_taken_out_of_it() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 0/outer/inner");

@@ -11,7 +11,7 @@
 //! 3. Only when that walk has succeeded does the inode get the new name.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -62,6 +62,8 @@ struct Stray {
     given: Vec<(Name, u32)>,
     /// So many of those are older than its present try.
     given_before: usize,
+    /// The directories on the way to which a walk of ours has dropped its dentry.
+    dropped_for: BTreeSet<FileId>,
 }
 
 #[derive(Default)]
@@ -108,6 +110,24 @@ impl Following {
 
     pub fn is_followed(&self, inode: &Inode) -> bool {
         self.strays.borrow().contains_key(&inode.id.0)
+    }
+
+    /// Notes that the walk of `thread` has dropped the dentry of `inode`, which is being followed for that.
+    pub fn note_drop(&self, thread: u32, inode: &Inode) {
+        let (offers, mut strays) = (self.offers.borrow(), self.strays.borrow_mut());
+        if let Some((offer, stray)) = offers.get(&thread).zip(strays.get_mut(&inode.id.0)) {
+            stray.dropped_for.insert(offer.inode.file.id);
+        }
+    }
+
+    /// The inodes whose dentries a walk to `dir` has dropped, and which may not have them back.
+    pub fn dropped_for(&self, dir: FileId) -> Vec<NodeId> {
+        let strays = self.strays.borrow();
+        strays
+            .iter()
+            .filter(|(_, stray)| stray.dropped_for.contains(&dir))
+            .map(|(id, _)| NodeId(*id))
+            .collect()
     }
 
     fn was_given(&self, inode: &Inode, is_it: impl Fn(&Name, u32) -> bool) -> bool {

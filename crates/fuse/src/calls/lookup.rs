@@ -55,7 +55,7 @@ impl Adapter {
         let is_ours = self.following.is_walking(thread);
         failpoint(if is_ours { "fuse.follow.lookup" } else { "fuse.lookup.begin" }).await;
         if let Some(dropped) = self.moves.dropped_by(thread, &name) {
-            Box::pin(self.put_back(dropped, is_ours)).await;
+            Box::pin(self.put_back(dropped, thread, is_ours)).await;
         }
         let expected = self.expected_under(&name);
         let told = self.tell_name(parent, &name, request).await;

@@ -233,7 +233,14 @@ impl Adapter {
         let strays = self.strays(place.dir, Some(&place));
         let is_crossed = || self.moves.announcing.get() > 0;
         let follow = |inode| self.follow(inode, Cause::Moved(Some(place.clone())));
-        let mut following = pin!(join_all(strays.iter().map(follow)));
+        let arrivals = join_all(strays.iter().map(follow));
+        let mut following = pin!(async {
+            arrivals.await;
+            // In an exchange, the walk to one directory can drop the dentry of the other after that has arrived.
+            let dropped =
+                self.following.dropped_for(place.dir).into_iter().filter_map(|id| self.inode(id).ok());
+            join_all(dropped.map(|inode| self.follow(&inode, Cause::Moved(None)))).await;
+        });
         if timeout(CROSSED, &mut following).await.is_ok()
             || !is_crossed() && timeout(ANSWER_WITHIN - 2 * CROSSED, following).await.is_ok()
         {
@@ -293,12 +300,15 @@ impl Adapter {
         }
     }
 
-    /// Has the dentry of `inode` put back if it is in use. A walk of our own does not wait for that.
-    pub(super) async fn put_back(&self, inode: Rc<Inode>, is_ours: bool) {
+    /// Has the dentry of `inode` put back if it is in use. A walk of our own does not wait for that, but the move
+    /// that it follows does.
+    pub(super) async fn put_back(&self, inode: Rc<Inode>, thread: u32, is_ours: bool) {
         self.cache.hear_backlog().await;
         if !inode.is_forgotten() {
             let following = self.follow(&inode, Cause::Dropped);
-            if !is_ours {
+            if is_ours {
+                self.following.note_drop(thread, &inode);
+            } else {
                 _ = timeout(BRIEFLY, following).await;
             }
         }
