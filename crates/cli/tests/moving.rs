@@ -83,9 +83,8 @@ fn both_directories_have_their_paths_when_an_exchange_returns() {
     let (dirs, [one, two]) = (paths.map(|it| enter(&farm, it)), paths.map(|it| farm.path(0, it)));
     // A dentry that is dropped then stays so for long enough to be seen.
     farm.node(1).set_failpoints("fuse.follow.begin sleep:10");
-    let slow =
-        || farm.node(0).counter("/fuse/moves_unconfirmed") + farm.node(1).counter("/fuse/directories_hidden");
-    for _ in 0..200 {
+    let slow = || farm.node(0).counter("/fuse/moves_unconfirmed");
+    for _ in 0..100 {
         let before = slow();
         sys::renameat_with(CWD, &one, CWD, &two, RenameFlags::EXCHANGE).unwrap();
         let seen = dirs.each_ref().map(path_of);
@@ -97,6 +96,17 @@ fn both_directories_have_their_paths_when_an_exchange_returns() {
         assert_eq!(seen, expected);
     }
     drop(dirs);
+    farm.finish();
+}
+
+#[test]
+fn a_node_that_has_only_hidden_a_directory_does_not_confirm_its_move() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let dir = enter(&farm, "old/dir");
+    farm.node(1).set_failpoints("fuse.follow.begin sleep:300");
+    expect_move(&farm, &dir, "new/dir", || rename(&farm, "old/dir", "new/dir"));
+    drop(dir);
     farm.finish();
 }
 

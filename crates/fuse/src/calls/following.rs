@@ -62,7 +62,7 @@ struct Stray {
     given: Vec<(Name, u32)>,
     /// So many of those are older than its present try.
     given_before: usize,
-    /// The directories on the way to which a walk of ours has dropped its dentry.
+    /// The directories for whose sake this node has had its dentry dropped.
     dropped_for: BTreeSet<FileId>,
 }
 
@@ -112,15 +112,19 @@ impl Following {
         self.strays.borrow().contains_key(&inode.id.0)
     }
 
-    /// Notes that the walk of `thread` has dropped the dentry of `inode`, which is being followed for that.
-    pub fn note_drop(&self, thread: u32, inode: &Inode) {
-        let (offers, mut strays) = (self.offers.borrow(), self.strays.borrow_mut());
-        if let Some((offer, stray)) = offers.get(&thread).zip(strays.get_mut(&inode.id.0)) {
-            stray.dropped_for.insert(offer.inode.file.id);
+    /// The directory to which `thread` walks, if that is one of ours.
+    pub fn goal_of(&self, thread: u32) -> Option<FileId> {
+        self.offers.borrow().get(&thread).map(|offer| offer.inode.file.id)
+    }
+
+    /// Notes that `inode` is being followed because its dentry was dropped for the sake of `dir`.
+    pub fn note_drop(&self, inode: &Inode, dir: FileId) {
+        if let Some(stray) = self.strays.borrow_mut().get_mut(&inode.id.0) {
+            stray.dropped_for.insert(dir);
         }
     }
 
-    /// The inodes whose dentries a walk to `dir` has dropped, and which may not have them back.
+    /// The inodes whose dentries were dropped for the sake of `dir`, and which may not have them back.
     pub fn dropped_for(&self, dir: FileId) -> Vec<NodeId> {
         let strays = self.strays.borrow();
         strays

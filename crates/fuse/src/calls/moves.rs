@@ -66,6 +66,8 @@ pub struct Moves {
     former_names: RefCell<HashMap<Name, (Weak<Inode>, Instant)>>,
     /// By thread, the dentry that its last lookup may have contradicted.
     contradicted: RefCell<FxHashMap<u32, Contradiction>>,
+    /// The directories for which the kernel has yet to drop a dentry.
+    hiding: RefCell<Vec<FileId>>,
     /// The renames here that wait for other nodes.
     announcing: Cell<usize>,
     /// The renames here that have returned without the word of some node.
@@ -244,20 +246,29 @@ impl Adapter {
         if timeout(CROSSED, &mut following).await.is_ok()
             || !is_crossed() && timeout(ANSWER_WITHIN - 2 * CROSSED, following).await.is_ok()
         {
-            return true;
+            let is_hiding = self.moves.hiding.borrow().contains(&place.dir);
+            return !is_hiding && self.following.dropped_for(place.dir).is_empty() || is_crossed();
         }
+        let mut strays = self.strays(place.dir, Some(&place));
+        strays.retain(|inode| self.place(inode).as_ref() != Some(&place));
         let hide = |inode| spawn(self.clone().hide_until_followed(inode));
-        let hiding = join_all(self.strays(place.dir, Some(&place)).into_iter().map(hide));
-        timeout(CROSSED, hiding).await.is_ok() || is_crossed()
+        _ = timeout(CROSSED, join_all(strays.into_iter().map(hide))).await;
+        is_crossed()
     }
 
     async fn hide_until_followed(self: Rc<Self>, inode: Rc<Inode>) {
-        let Some(name) = self.hide(&inode).await else { return };
+        let (dir, hiding) = (inode.file.id, &self.moves.hiding);
+        hiding.borrow_mut().push(dir);
+        let name = self.hide(&inode).await;
+        let index = hiding.borrow().iter().position(|it| *it == dir).expect("it was added above");
+        hiding.borrow_mut().swap_remove(index);
+        let Some(name) = name else { return };
         reached("a directory was hidden until it was followed");
         // That has waited for a lock, so the name may be another's by now.
         let successor = self.cache.inodes.borrow().called(&name).cloned();
         for inode in successor.into_iter().chain([inode]).filter(|inode| can_move(inode)) {
             drop(self.follow(&inode, Cause::Dropped));
+            self.following.note_drop(&inode, dir);
         }
     }
 
@@ -307,7 +318,7 @@ impl Adapter {
         if !inode.is_forgotten() {
             let following = self.follow(&inode, Cause::Dropped);
             if is_ours {
-                self.following.note_drop(thread, &inode);
+                self.following.goal_of(thread).inspect(|dir| self.following.note_drop(&inode, *dir));
             } else {
                 _ = timeout(BRIEFLY, following).await;
             }
