@@ -11,7 +11,7 @@
 //! 3. Only when that walk has succeeded does the inode get the new name.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -62,6 +62,8 @@ struct Stray {
     given: Vec<(Name, u32)>,
     /// So many of those are older than its present try.
     given_before: usize,
+    /// The directories for whose sake this node has had its dentry dropped.
+    dropped_for: BTreeSet<FileId>,
 }
 
 #[derive(Default)]
@@ -108,6 +110,28 @@ impl Following {
 
     pub fn is_followed(&self, inode: &Inode) -> bool {
         self.strays.borrow().contains_key(&inode.id.0)
+    }
+
+    /// The directory to which `thread` walks, if that is one of ours.
+    pub fn goal_of(&self, thread: u32) -> Option<FileId> {
+        self.offers.borrow().get(&thread).map(|offer| offer.inode.file.id)
+    }
+
+    /// Notes that `inode` is being followed because its dentry was dropped for the sake of `dir`.
+    pub fn note_drop(&self, inode: &Inode, dir: FileId) {
+        if let Some(stray) = self.strays.borrow_mut().get_mut(&inode.id.0) {
+            stray.dropped_for.insert(dir);
+        }
+    }
+
+    /// The inodes whose dentries were dropped for the sake of `dir`, and which may not have them back.
+    pub fn dropped_for(&self, dir: FileId) -> Vec<NodeId> {
+        let strays = self.strays.borrow();
+        strays
+            .iter()
+            .filter(|(_, stray)| stray.dropped_for.contains(&dir))
+            .map(|(id, _)| NodeId(*id))
+            .collect()
     }
 
     fn was_given(&self, inode: &Inode, is_it: impl Fn(&Name, u32) -> bool) -> bool {

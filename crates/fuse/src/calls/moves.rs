@@ -66,6 +66,8 @@ pub struct Moves {
     former_names: RefCell<HashMap<Name, (Weak<Inode>, Instant)>>,
     /// By thread, the dentry that its last lookup may have contradicted.
     contradicted: RefCell<FxHashMap<u32, Contradiction>>,
+    /// The directories for which the kernel has yet to drop a dentry.
+    hiding: RefCell<Vec<FileId>>,
     /// The renames here that wait for other nodes.
     announcing: Cell<usize>,
     /// The renames here that have returned without the word of some node.
@@ -233,24 +235,40 @@ impl Adapter {
         let strays = self.strays(place.dir, Some(&place));
         let is_crossed = || self.moves.announcing.get() > 0;
         let follow = |inode| self.follow(inode, Cause::Moved(Some(place.clone())));
-        let mut following = pin!(join_all(strays.iter().map(follow)));
+        let arrivals = join_all(strays.iter().map(follow));
+        let mut following = pin!(async {
+            arrivals.await;
+            // In an exchange, the walk to one directory can drop the dentry of the other after that has arrived.
+            let dropped =
+                self.following.dropped_for(place.dir).into_iter().filter_map(|id| self.inode(id).ok());
+            join_all(dropped.map(|inode| self.follow(&inode, Cause::Moved(None)))).await;
+        });
         if timeout(CROSSED, &mut following).await.is_ok()
             || !is_crossed() && timeout(ANSWER_WITHIN - 2 * CROSSED, following).await.is_ok()
         {
-            return true;
+            let is_hiding = self.moves.hiding.borrow().contains(&place.dir);
+            return !is_hiding && self.following.dropped_for(place.dir).is_empty() || is_crossed();
         }
+        let mut strays = self.strays(place.dir, Some(&place));
+        strays.retain(|inode| self.place(inode).as_ref() != Some(&place));
         let hide = |inode| spawn(self.clone().hide_until_followed(inode));
-        let hiding = join_all(self.strays(place.dir, Some(&place)).into_iter().map(hide));
-        timeout(CROSSED, hiding).await.is_ok() || is_crossed()
+        _ = timeout(CROSSED, join_all(strays.into_iter().map(hide))).await;
+        is_crossed()
     }
 
     async fn hide_until_followed(self: Rc<Self>, inode: Rc<Inode>) {
-        let Some(name) = self.hide(&inode).await else { return };
+        let (dir, hiding) = (inode.file.id, &self.moves.hiding);
+        hiding.borrow_mut().push(dir);
+        let name = self.hide(&inode).await;
+        let index = hiding.borrow().iter().position(|it| *it == dir).expect("it was added above");
+        hiding.borrow_mut().swap_remove(index);
+        let Some(name) = name else { return };
         reached("a directory was hidden until it was followed");
         // That has waited for a lock, so the name may be another's by now.
         let successor = self.cache.inodes.borrow().called(&name).cloned();
         for inode in successor.into_iter().chain([inode]).filter(|inode| can_move(inode)) {
             drop(self.follow(&inode, Cause::Dropped));
+            self.following.note_drop(&inode, dir);
         }
     }
 
@@ -293,12 +311,15 @@ impl Adapter {
         }
     }
 
-    /// Has the dentry of `inode` put back if it is in use. A walk of our own does not wait for that.
-    pub(super) async fn put_back(&self, inode: Rc<Inode>, is_ours: bool) {
+    /// Has the dentry of `inode` put back if it is in use. A walk of our own does not wait for that, but the move
+    /// that it follows does.
+    pub(super) async fn put_back(&self, inode: Rc<Inode>, thread: u32, is_ours: bool) {
         self.cache.hear_backlog().await;
         if !inode.is_forgotten() {
             let following = self.follow(&inode, Cause::Dropped);
-            if !is_ours {
+            if is_ours {
+                self.following.goal_of(thread).inspect(|dir| self.following.note_drop(&inode, *dir));
+            } else {
                 _ = timeout(BRIEFLY, following).await;
             }
         }
