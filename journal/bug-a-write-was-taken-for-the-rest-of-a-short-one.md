@@ -12,8 +12,9 @@ The node [writes such a call whole](bug-scattered-write-is-torn.md) with its fir
 
 ## Fix
 
-A request is only answered if its bytes are those that were written. The file still has the bytes past the short count. If a program changes its buffer in the midst of such an append, the changed part is now appended as well.
+A request is only answered if its bytes are those that were written. The file still has the bytes past the short count.
+An append keeps the old rule, since the next one begins past all those bytes. A second tester showed that it was otherwise written twice if its buffer changed in the midst of the call.
 
 ## Test
 
-`the_write_after_a_short_one_of_many_segments_is_not_taken_for_its_rest`, in `cli/tests/exactness/appends.rs`.
+`the_write_after_a_short_one_of_many_segments_is_not_taken_for_its_rest` and `an_append_of_many_segments_whose_buffer_changes_meanwhile_is_written_once`, in `cli/tests/exactness/appends.rs`.

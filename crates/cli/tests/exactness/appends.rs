@@ -419,3 +419,18 @@ os._exit(0)";
     assert_eq!(farm.run_command(python).expect_success(), "True\n");
     farm.finish();
 }
+
+#[test]
+fn an_append_of_many_segments_whose_buffer_changes_meanwhile_is_written_once() {
+    let script = "
+import os, threading
+last, log = bytearray(b'old'), os.open('0/log', os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+threading.Timer(1, last.__setitem__, (0, ord('c'))).start()
+print(os.writev(log, [b'a' * 10] * 256 + [last]), os.fstat(log).st_size)";
+    let farm = crate::common::Farm::new(1);
+    farm.node(0).set_failpoints("fuse.write.before_reply sleep:2000");
+    let mut python = std::process::Command::new("python3");
+    python.args(["-c", script]).current_dir(farm.dir().join("mnt"));
+    assert_eq!(farm.run_command(python).expect_success(), "2563 2563\n");
+    farm.finish();
+}

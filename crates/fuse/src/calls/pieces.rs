@@ -16,6 +16,8 @@ use crate::kernel::abi::TRANSFER_BYTES_MAX;
 pub struct Pieces {
     /// The thread and the offset that its next request would have, with the bytes from there on if they are written.
     next: RefCell<Option<(u32, u64, Bytes)>>,
+    /// Whether that call went to the end, whatever its offset.
+    pub was_append: Cell<bool>,
     /// Whether a write through it has met another node.
     pub is_shared: Cell<bool>,
 }
@@ -45,8 +47,12 @@ impl Pieces {
         {
             None => Piece::First,
             Some((.., written)) if written.is_empty() => Piece::PerhapsLater,
-            // If the bytes differ, the call may have ended short, and this be the next.
-            Some((.., written)) if written.starts_with(&write.data) => {
+            // If the bytes differ, the call may have ended short, and this be the next. But the next append would begin
+            // after all that was written. So there another thread has changed the buffer, and either will do.
+            Some((.., written))
+                if written.starts_with(&write.data)
+                    || self.was_append.get() && write.data.len() <= written.len() =>
+            {
                 if write.data.len() < written.len() {
                     self.expect(write, written.slice(write.data.len()..));
                 }

@@ -256,6 +256,7 @@ impl Adapter {
                 _ => WriteAt::Offset(offset),
             };
         };
+        open.pieces.was_append.set(at == WriteAt::End);
         if let Ok((start, growth)) = &outcome {
             open.pieces.is_shared.update(|was| was || !growth.is_empty());
             // The kernel sees to the inode that the call has come through, but not at once.
