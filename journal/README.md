@@ -90,6 +90,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 ### Open
 
 - [`process_vm_writev` into a shared mapping is lost](bug-a-copy-into-a-mapping-was-lost.md)
+- [`getcwd` below a moved directory shows the old path while a parent is busy](bug-getcwd-below-a-moved-directory-shows-the-old-path.md)
 - [Stores to a mapping died with their node after their lock had been given up](bug-stores-died-after-their-lock-was-given-up.md)
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
 - [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)

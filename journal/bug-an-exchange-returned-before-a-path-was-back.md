@@ -27,3 +27,4 @@ A node that is itself waiting in a rename answers at once, as before.
 ## Cost
 
 Such an exchange waits for up to two more walks on the other node. The rename of a directory waits for up to 2 s, instead of 0.2 s, for a node that has it and is slow to follow.
+Meanwhile its kernel holds both parents, and every other rename between directories on that mount waits. A tester saw 1.85 s where six jobs kept a parent busy on the other node.

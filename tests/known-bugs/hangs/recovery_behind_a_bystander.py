@@ -54,5 +54,5 @@ sp.run("grep -qx kept m0/v/g", shell=True, check=True)
 took = now() - began
 time.sleep(2)
 resets = [open(f"n{i}.log").read().count("resetting") for i in range(4)]
-print(A[-7:], how, scene, f"recovered after {took:.1f} s; resets {resets}; tool reset: {'resetting' in str(said)}; exits {[n.poll() for n in nodes[:3]]}", [s for s in said if s.startswith("mounted")])
+print(how, scene, f"recovered after {took:.1f} s; resets {resets}; tool reset: {'resetting' in str(said)}; exits {[n.poll() for n in nodes[:3]]}", [s for s in said if s.startswith("mounted")])
 os._exit(took > 10)
