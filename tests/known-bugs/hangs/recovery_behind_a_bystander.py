@@ -11,7 +11,7 @@ Exits with 1 if the victim's file was out of reach for over 10 s.
 import json, os, re, subprocess as sp, sys, threading, time
 A, now = os.environ["ALLMEND"], time.monotonic
 if os.getpid() != 1: os.execvp("timeout", ["timeout", "-s", "KILL", "200", "unshare", "-mnpf", "--mount-proc", "--kill-child", sys.executable, "-u", *sys.argv])
-sp.run("ip link set lo up; mount -t tmpfs t /dev/shm; mount -t tmpfs t /run", shell=True), os.chdir("/dev/shm")
+sp.run("ip link set lo up; mount -t tmpfs t /run", shell=True), os.chdir("/run")
 how, scene, hold = sys.argv[1:] + ["fence", "hung", "45"][len(sys.argv) - 1:]
 URL, hold = "iscsi://127.0.0.1:3260,127.0.0.1:3261", int(hold)
 def run(*a): return sp.run([A, *map(str, a)], stdout=sp.PIPE, stderr=sp.STDOUT, text=True).stdout

@@ -4,12 +4,12 @@
 import mmap, os, struct, subprocess, sys, time
 if os.getpid() != 1:  # Start again in namespaces of our own. Every process and mount ends with them.
     os.execvp("unshare", ["unshare", "-mnpf", "--mount-proc", "--kill-child", sys.executable, "-u", *sys.argv])
-subprocess.run("ip link set lo up; mount -t tmpfs t /dev/shm; mount -t tmpfs t /run", shell=True, check=True)
+subprocess.run("ip link set lo up; mount -t tmpfs t /run", shell=True, check=True)
 def up(nodes=2, size="8G"):
-    p = subprocess.Popen([os.environ["ALLMEND"], "up", "--nodes", str(nodes), "--size", size, "--dir", "/dev/shm/f"], stdout=subprocess.PIPE)
+    p = subprocess.Popen([os.environ["ALLMEND"], "up", "--nodes", str(nodes), "--size", size, "--dir", "/run/f"], stdout=subprocess.PIPE)
     if b"are up" not in p.stdout.readline(): sys.exit(2)
     globals()["keep"] = p
-    return [f"/dev/shm/f/mnt/{n}" for n in range(nodes)]
+    return [f"/run/f/mnt/{n}" for n in range(nodes)]
 def job(f, *a):
     if p := os.fork(): return p
     try: f(*a)
