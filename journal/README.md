@@ -106,6 +106,15 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A lock on a directory excludes only its own node](bug-locks-on-directories-stay-on-one-node.md)
 - [The parent of a moved directory can be out of reach](bug-the-parent-of-a-moved-directory-is-out-of-reach.md)
 - [Three dead keepers hold up locks that they never held](bug-three-dead-keepers-stall-untouched-locks.md)
+- [A part of an `RWF_APPEND` whose buffer changes is written twice](bug-a-changed-append-by-flag-is-written-twice.md)
+- [A write at the end of a short append of many segments is dropped](bug-an-append-after-a-short-one-is-dropped.md)
+- [The write-back of an earlier store erases a file's capabilities](bug-a-write-back-erases-later-capabilities.md)
+- [A program that another node has renamed keeps its old path in `/proc`](bug-a-renamed-program-keeps-its-old-path.md)
+- [A stranger's refused `chown` removes a file's capabilities](bug-a-refused-chown-removes-capabilities.md)
+- [Root of a user namespace leaves another set-group-ID bit than on tmpfs](bug-set-group-id-differs-in-a-user-namespace.md)
+- [`up` formats a volume whose first 4 MiB are zeroed, if it enlarges the disk](bug-up-formats-a-volume-whose-start-is-wiped.md)
+- [`up` ends with status 0 though a node has died while leaving](bug-up-hides-a-node-that-fails-while-leaving.md)
+- [A mount finds no room to replay where `fsck` does](bug-a-mount-finds-no-room-to-replay.md)
 
 ### Fixed in part
 

@@ -1,0 +1,19 @@
+# A part of an `RWF_APPEND` whose buffer changes is written twice
+
+**Open.**
+
+## How it showed
+
+Found by an independent tester. A `pwritev2` of 600 segments with `RWF_APPEND` went to a file that another node had open, while another process changed the last segment. In 39 calls of 40 the file got all but the first 256 segments twice. With `O_APPEND`, with a steady buffer and on tmpfs it did not.
+
+## Cause
+
+From reading: it came with [this fix](bug-a-write-was-taken-for-the-rest-of-a-short-one.md), and an earlier build does not show it. The node writes the whole call at its offset, since that is the end, so `was_append` is false. A later request with other bytes is then taken for a new append.
+
+## What was tried
+
+No fix was tried.
+
+## Test
+
+[later_pieces.py](../tests/known-bugs/bytes/later_pieces.py) with `twice` is expected to fail.
