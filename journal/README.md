@@ -106,14 +106,10 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A lock on a directory excludes only its own node](bug-locks-on-directories-stay-on-one-node.md)
 - [The parent of a moved directory can be out of reach](bug-the-parent-of-a-moved-directory-is-out-of-reach.md)
 - [Three dead keepers hold up locks that they never held](bug-three-dead-keepers-stall-untouched-locks.md)
-- [A part of an `RWF_APPEND` whose buffer changes is written twice](bug-a-changed-append-by-flag-is-written-twice.md)
-- [A write at the end of a short append of many segments is dropped](bug-an-append-after-a-short-one-is-dropped.md)
 - [The write-back of an earlier store erases a file's capabilities](bug-a-write-back-erases-later-capabilities.md)
 - [A program that another node has renamed keeps its old path in `/proc`](bug-a-renamed-program-keeps-its-old-path.md)
 - [A stranger's refused `chown` removes a file's capabilities](bug-a-refused-chown-removes-capabilities.md)
 - [Root of a user namespace leaves another set-group-ID bit than on tmpfs](bug-set-group-id-differs-in-a-user-namespace.md)
-- [`up` formats a volume whose first 4 MiB are zeroed, if it enlarges the disk](bug-up-formats-a-volume-whose-start-is-wiped.md)
-- [`up` ends with status 0 though a node has died while leaving](bug-up-hides-a-node-that-fails-while-leaving.md)
 - [A mount finds no room to replay where `fsck` does](bug-a-mount-finds-no-room-to-replay.md)
 
 ### Fixed in part
@@ -166,6 +162,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A 32-bit program's call was taken for another, and its read or append was lost](bug-a-32-bit-call-was-taken-for-another.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bug-a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
+- [A part of an `RWF_APPEND` whose buffer changes is written twice](bug-a-changed-append-by-flag-is-written-twice.md)
 - [A check found no room to replay](bug-a-check-found-no-room-to-replay.md)
 - [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
@@ -194,6 +191,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A killed job waited behind its node's own walk](bug-a-killed-job-waited-behind-its-nodes-walk.md)
 - [After a killed rename of a directory, calls on its new name said ESTALE](bug-a-killed-rename-made-lookups-say-estale.md)
 - [A lookup that was answered late left a directory in the wrong place](bug-a-late-lookup-undid-a-move.md)
+- [A write at the end of a short append of many segments is dropped](bug-an-append-after-a-short-one-is-dropped.md)
 - [An exchange of two directories returned before both had their paths on another node](bug-an-exchange-returned-before-a-path-was-back.md)
 - [A `mkfs` that was late destroyed a mounted volume](bug-a-late-mkfs-destroyed-a-mounted-volume.md)
 - [A late notification gave a file that had been cut its old size again](bug-a-late-notification-raised-a-size-again.md)
@@ -356,7 +354,9 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A journal that could not be replayed held calls for ever](bug-unreadable-journal-holds-calls-for-ever.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bug-unreadable-sector-stops-mounts-and-repair.md)
 - [No node could mount while the disk could not read sector 0](bug-unreadable-superblock-stops-mounts.md)
+- [`up` formats a volume whose first 4 MiB are zeroed, if it enlarges the disk](bug-up-formats-a-volume-whose-start-is-wiped.md)
 - [`up` formatted a damaged volume](bug-up-formatted-a-damaged-volume.md)
 - [`up` hid that it killed nodes](bug-up-hid-that-it-killed-nodes.md)
+- [`up` ends with status 0 though a node has died while leaving](bug-up-hides-a-node-that-fails-while-leaving.md)
 - [A mapped file stood still for 10 to 45 s while two nodes truncated it](bug-write-back-was-taken-for-its-senders-next-call.md)
 - [One node with a wrong MTU got every healthy node fenced](bug-wrong-mtu-gets-healthy-nodes-fenced.md)

@@ -1,6 +1,6 @@
 # A part of an `RWF_APPEND` whose buffer changes is written twice
 
-**Open.**
+**Fixed.**
 
 ## How it showed
 
@@ -8,12 +8,12 @@ Found by an independent tester. A `pwritev2` of 600 segments with `RWF_APPEND` w
 
 ## Cause
 
-From reading: it came with [this fix](bug-a-write-was-taken-for-the-rest-of-a-short-one.md), and an earlier build does not show it. The node writes the whole call at its offset, since that is the end, so `was_append` is false. A later request with other bytes is then taken for a new append.
+It came with [this fix](bug-a-write-was-taken-for-the-rest-of-a-short-one.md), and an earlier build does not show it. The node writes the whole call at its offset, since that is the end, so `was_append` is false. A later request with other bytes is then taken for a new append.
 
-## What was tried
+## Fix
 
-No fix was tried.
+When a request's bytes are not those that were written ahead, the node looks at its caller again. It is only answered if that thread is in a call that has such a later request (`WriteCall::is_later`). Any other is a new write. Whether the first was an append no longer matters.
 
 ## Test
 
-[later_pieces.py](../tests/known-bugs/bytes/later_pieces.py) with `twice` is expected to fail.
+[later_pieces.py](../tests/known-bugs/bytes/later_pieces.py) with `twice`, which CI runs as a guard.

@@ -1,6 +1,6 @@
 # A write at the end of a short append of many segments is dropped
 
-**Open.**
+**Fixed.**
 
 ## How it showed
 
@@ -8,12 +8,12 @@ Found by an independent tester. A `writev` of 600 segments with `O_APPEND` ended
 
 ## Cause
 
-From reading: this is what [an earlier fix](bug-a-write-was-taken-for-the-rest-of-a-short-one.md) left. After an append, `Pieces::receive` takes that thread's next request at that offset for the rest of the call, whatever its bytes.
+This is what [an earlier fix](bug-a-write-was-taken-for-the-rest-of-a-short-one.md) left. After an append, `Pieces::receive` takes that thread's next request at that offset for the rest of the call, whatever its bytes.
 
-## What was tried
+## Fix
 
-No fix was tried.
+[The same](bug-a-changed-append-by-flag-is-written-twice.md#fix) as for an append that was written twice.
 
 ## Test
 
-[later_pieces.py](../tests/known-bugs/bytes/later_pieces.py) with `dropped` is expected to fail.
+[later_pieces.py](../tests/known-bugs/bytes/later_pieces.py) with `dropped`, which CI runs as a guard.

@@ -1,6 +1,6 @@
 # `up` formats a volume whose first 4 MiB are zeroed, if it enlarges the disk
 
-**Open.**
+**Fixed.**
 
 ## How it showed
 
@@ -8,12 +8,12 @@ Found by an independent tester. The first 4 MiB of a volume of 1 GiB were zeroed
 
 ## Cause
 
-From reading: on an enlarged disk the superblock's copy is not in the last block. [The other marks of a volume](bug-up-formatted-a-damaged-volume.md) all lie at its start.
+On an enlarged disk the superblock's copy is not in the last block. [The other marks of a volume](bug-up-formatted-a-damaged-volume.md) all lie at its start.
 
-## What was tried
+## Fix
 
-No fix was tried.
+`up` keeps a file, `formatted`, beside its disk, and formats no disk for which that is there. A new disk clears it.
 
 ## Test
 
-[up.py](../tests/known-bugs/damage/up.py) with `wiped` is expected to fail.
+`up_does_not_format_a_disk_that_its_nodes_have_used_however_much_of_it_is_wiped`, in `cli/tests/mounting.rs`.

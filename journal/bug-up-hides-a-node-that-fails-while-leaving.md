@@ -1,6 +1,6 @@
 # `up` ends with status 0 though a node has died while leaving
 
-**Open.**
+**Fixed.**
 
 ## How it showed
 
@@ -10,10 +10,10 @@ Found by an independent tester. `allmend up` was told to stop, and its node was 
 
 `Process::reap` reports only [a kill by `up` itself](bug-up-hid-that-it-killed-nodes.md). It does not look at a node's exit status, so a node that fails by itself is hidden too.
 
-## What was tried
+## Fix
 
-No fix was tried.
+`up` names each process that was running when it was told to stop and did not end with status 0, and fails.
 
 ## Test
 
-[up.py](../tests/known-bugs/damage/up.py) with `failed` is expected to fail.
+`up_fails_if_a_node_dies_while_it_leaves`, in `cli/tests/mounting.rs`.

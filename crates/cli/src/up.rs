@@ -23,6 +23,9 @@ use crate::connect::read_chap;
 use crate::process::{LOG_FILTER, complain, print, quit_signal};
 use crate::{mkfs, mounts, size};
 
+/// A file that says that the disk has had a volume, which damage to the disk cannot erase.
+const FORMATTED: &str = "formatted";
+
 const EXAMPLES: &str = "\
 Examples:
   allmend up --nodes 4 --dir /tmp/farm
@@ -88,12 +91,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
             result = farm.run() => result,
             () = quit => Ok(()),
         };
-        let killed = farm.stop().await;
+        let troubles = farm.stop().await;
         result?;
         ensure!(
-            killed.is_empty(),
-            "had to kill {}; what was not yet durable may be lost, and the next run recovers the rest",
-            killed.join(", ")
+            troubles.is_empty(),
+            "{}; what was not yet durable may be lost, and the next run recovers the rest",
+            troubles.join(", ")
         );
         Ok(ExitCode::SUCCESS)
     })
@@ -173,6 +176,9 @@ impl Farm {
             eprintln!("Warning: the disk lets anyone log in who can reach it; give --chap-file to close it.");
         }
         let is_new = !fs::read_dir(&data).is_ok_and(|mut files| files.next().is_some());
+        if is_new {
+            let _ = fs::remove_file(self.dir.join(FORMATTED));
+        }
         if let Some(size) = self.args.size.or(is_new.then_some(DEFAULT_SIZE_BYTES)) {
             command.args(["--size", &size.to_string()]);
         }
@@ -188,6 +194,11 @@ impl Farm {
         let Args { nodes, slots, journal_size, .. } = self.args;
         let slots = match allmend_fs::read_superblock(&disk).await {
             Err(VolumeError::Superblock(SuperblockError::NotAllmend)) => {
+                ensure!(
+                    !self.dir.join(FORMATTED).exists(),
+                    "the disk had a volume, whose superblock is gone; run `allmend fsck`, with --old-size if the disk has been \
+                     enlarged, or use a new --dir"
+                );
                 let mut plan = allmend_format::Plan { slots, journal_bytes: journal_size };
                 let usual = allmend_format::Superblock::plan(disk.capacity_bytes(), plan, || 0)?.slots;
                 // A killed node's successor needs a slot while the old one is being recovered.
@@ -196,6 +207,7 @@ impl Farm {
             }
             found => found?.open_slots,
         };
+        fs::write(self.dir.join(FORMATTED), "")?;
         ensure!(
             nodes <= slots,
             "the volume has only {slots} slots; ask for fewer --nodes, or use a new --dir"
@@ -247,15 +259,16 @@ impl Farm {
         killed
     }
 
-    /// Returns the processes that had to be killed.
+    /// Returns what has gone wrong, for each process that did not end cleanly.
     async fn stop(&mut self) -> Vec<String> {
-        let mut killed = Vec::new();
+        let mut troubles = Vec::new();
+        self.nodes.retain_mut(|node| !node.report_exit());
         self.nodes.iter().for_each(Process::ask_to_stop);
         let deadline = now() + if self.disk.is_some() { STOP_MAX } else { Duration::ZERO };
         for node in self.nodes.drain(..) {
-            killed.extend(node.reap(deadline).await);
+            troubles.extend(node.reap(deadline).await);
         }
-        killed.extend(self.stop_guests().await);
+        troubles.extend(self.stop_guests().await.iter().map(|guest| format!("had to kill {guest}")));
         for index in 0..self.args.nodes {
             if let Err(error) = allmend_fuse::clear_dead(&self.mount(index)) {
                 complain(format_args!(
@@ -266,9 +279,9 @@ impl Farm {
         }
         if let Some(disk) = self.disk.take() {
             disk.ask_to_stop();
-            killed.extend(disk.reap(now() + STOP_MAX).await);
+            troubles.extend(disk.reap(now() + STOP_MAX).await);
         }
-        killed
+        troubles
     }
 }
 
@@ -288,6 +301,8 @@ struct Process {
     child: Child,
     log: PathBuf,
     pid_file: PathBuf,
+    /// One that is stopped before this may fail, and has nothing to lose.
+    is_up: bool,
 }
 
 impl Process {
@@ -301,7 +316,7 @@ impl Process {
         end_with_us(command);
         let child = command.spawn().with_context(|| format!("cannot start {name}"))?;
         fs::write(&pid_file, format!("{}\n", child.id()))?;
-        Ok(Self { name: name.to_owned(), child, log, pid_file })
+        Ok(Self { name: name.to_owned(), child, log, pid_file, is_up: false })
     }
 
     /// Waits for the log to have a word that starts with `prefix`, and returns it.
@@ -314,6 +329,7 @@ impl Process {
             }
             let whole_lines = &log[..log.rfind('\n').unwrap_or(0)];
             if let Some(word) = whole_lines.split_whitespace().find(|word| word.starts_with(prefix)) {
+                self.is_up = true;
                 return Ok(word.to_owned());
             }
             sleep(POLL).await;
@@ -333,7 +349,7 @@ impl Process {
         }
     }
 
-    /// Returns its name if it had to be killed.
+    /// Says what has gone wrong, unless it has ended cleanly.
     async fn reap(mut self, deadline: allmend_env::Instant) -> Option<String> {
         let mut is_killed = false;
         while matches!(self.child.try_wait(), Ok(None)) {
@@ -343,7 +359,13 @@ impl Process {
             }
             sleep(POLL).await;
         }
-        is_killed.then(|| self.name.clone())
+        match self.child.try_wait() {
+            _ if is_killed => Some(format!("had to kill {}", self.name)),
+            Ok(Some(status)) if self.is_up && !status.success() => {
+                Some(format!("{} did not stop cleanly ({status})", self.name))
+            }
+            _ => None,
+        }
     }
 }
 

@@ -532,3 +532,41 @@ fn a_mount_that_waits_for_its_port_gives_up_once_another_has_its_directory() {
     assert!(late.log().contains("a running mount is there already"), "{}", late.log());
     farm.finish();
 }
+
+#[test]
+fn up_does_not_format_a_disk_that_its_nodes_have_used_however_much_of_it_is_wiped() {
+    let farm = Farm::empty(Setup::default());
+    let up = |size| allmend(["up", "--nodes", "1", "--size", size, "--dir", farm.dir().to_str().unwrap()]);
+    let first = farm.start(up("1G"));
+    first.wait_for_log("Ctrl-C");
+    assert!(first.terminate().success());
+    // The disk deals its bytes out to these files, 1 MiB at a time.
+    for stripe in 0..4 {
+        let file = File::options().write(true).open(farm.dir().join(format!("disk/stripe-{stripe:04}")));
+        file.unwrap().write_all_at(&vec![0; 1 << 20], 0).unwrap();
+    }
+    let second = farm.start(up("2G"));
+    wait_until("a refusal", || {
+        assert!(!second.log().contains("Ctrl-C"), "it has made a new volume");
+        second.exit_status().is_some()
+    });
+    assert!(second.log().contains("--old-size"), "{}", second.log());
+
+    fs::remove_dir_all(farm.dir().join("disk")).unwrap();
+    let third = farm.start(up("1G"));
+    third.wait_for_log("Ctrl-C");
+    assert!(third.terminate().success());
+}
+
+#[test]
+fn up_fails_if_a_node_dies_while_it_leaves() {
+    let farm = Farm::empty(Setup::default());
+    let table = farm.dir().join("failpoints");
+    fs::write(&table, "fs.unmount.before_leave kill").unwrap();
+    let mut command = allmend(["up", "--nodes", "1", "--dir", farm.dir().to_str().unwrap()]);
+    command.env("ALLMEND_FAILPOINTS", &table);
+    let up = farm.start(command);
+    up.wait_for_log("Ctrl-C");
+    assert!(!up.terminate().success());
+    assert!(up.log().contains("node0 did not stop cleanly"), "{}", up.log());
+}
