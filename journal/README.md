@@ -89,7 +89,9 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 ### Open
 
+- [A part of an `RWF_APPEND` whose buffer changes is written twice](bug-a-changed-append-by-flag-is-written-twice.md)
 - [`process_vm_writev` into a shared mapping is lost](bug-a-copy-into-a-mapping-was-lost.md)
+- [A write at the end of a short append of many segments is dropped](bug-an-append-after-a-short-one-is-dropped.md)
 - [`getcwd` below a moved directory shows the old path while a parent is busy](bug-getcwd-below-a-moved-directory-shows-the-old-path.md)
 - [Stores to a mapping died with their node after their lock had been given up](bug-stores-died-after-their-lock-was-given-up.md)
 - [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
@@ -162,7 +164,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A 32-bit program's call was taken for another, and its read or append was lost](bug-a-32-bit-call-was-taken-for-another.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bug-a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
-- [A part of an `RWF_APPEND` whose buffer changes is written twice](bug-a-changed-append-by-flag-is-written-twice.md)
 - [A check found no room to replay](bug-a-check-found-no-room-to-replay.md)
 - [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
@@ -191,7 +192,6 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A killed job waited behind its node's own walk](bug-a-killed-job-waited-behind-its-nodes-walk.md)
 - [After a killed rename of a directory, calls on its new name said ESTALE](bug-a-killed-rename-made-lookups-say-estale.md)
 - [A lookup that was answered late left a directory in the wrong place](bug-a-late-lookup-undid-a-move.md)
-- [A write at the end of a short append of many segments is dropped](bug-an-append-after-a-short-one-is-dropped.md)
 - [An exchange of two directories returned before both had their paths on another node](bug-an-exchange-returned-before-a-path-was-back.md)
 - [A `mkfs` that was late destroyed a mounted volume](bug-a-late-mkfs-destroyed-a-mounted-volume.md)
 - [A late notification gave a file that had been cut its old size again](bug-a-late-notification-raised-a-size-again.md)

@@ -12,8 +12,8 @@ The node [writes such a call whole](bug-scattered-write-is-torn.md) with its fir
 
 ## Fix
 
-A request is only answered if its bytes are those that were written, or [its caller is seen to be still in that call](bug-a-changed-append-by-flag-is-written-twice.md). The file still has the bytes past the short count.
-Two earlier versions went without that look. Further testers showed that each wrote an append twice if its buffer changed in the midst of the call.
+A request is only answered if its bytes are those that were written. The file still has the bytes past the short count.
+An append keeps the old rule, since the next one begins past all those bytes. A second tester showed that it was otherwise written twice if its buffer changed in the midst of the call.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # A write at the end of a short append of many segments is dropped
 
-**Fixed.**
+**Open.**
 
 ## How it showed
 
@@ -8,12 +8,13 @@ Found by an independent tester. A `writev` of 600 segments with `O_APPEND` ended
 
 ## Cause
 
-This is what [an earlier fix](bug-a-write-was-taken-for-the-rest-of-a-short-one.md) left. After an append, `Pieces::receive` takes that thread's next request at that offset for the rest of the call, whatever its bytes.
+From reading: this is what [an earlier fix](bug-a-write-was-taken-for-the-rest-of-a-short-one.md) left. After an append, `Pieces::receive` takes that thread's next request at that offset for the rest of the call, whatever its bytes.
 
-## Fix
+## What was tried
 
-[The same](bug-a-changed-append-by-flag-is-written-twice.md#fix) as for an append that was written twice.
+[A second look at the caller](bug-a-changed-append-by-flag-is-written-twice.md#what-was-tried), which did more harm than this bug. With or without it, a retry of the very same bytes is dropped after a truncate or another node's overwrite.
+To write nothing ahead would end all of these, but [lets other nodes tear such appends](bug-scattered-write-is-torn.md) in plain use.
 
 ## Test
 
-[later_pieces.py](../tests/known-bugs/bytes/later_pieces.py) with `dropped`, which CI runs as a guard.
+[later_pieces.py](../tests/known-bugs/bytes/later_pieces.py) with `dropped` is expected to fail.

@@ -12,7 +12,7 @@ On an enlarged disk the superblock's copy is not in the last block. [The other m
 
 ## Fix
 
-`up` keeps a file, `formatted`, beside its disk, and formats no disk for which that is there. A new disk clears it.
+`up` keeps a file, `formatted`, beside its disk, and formats no disk for which that is there. A new disk clears it. A directory of an earlier release gets it at its next sound start.
 
 ## Test
 

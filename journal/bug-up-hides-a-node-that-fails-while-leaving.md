@@ -12,7 +12,7 @@ Found by an independent tester. `allmend up` was told to stop, and its node was 
 
 ## Fix
 
-`up` names each process that was running when it was told to stop and did not end with status 0, and fails.
+`up` names each process that was running when it was told to stop and did not end with status 0, and fails. It cannot learn the status of a node that was mounted by hand, which is not its child.
 
 ## Test
 

@@ -8,14 +8,16 @@ use std::cell::{Cell, RefCell};
 
 use bytes::Bytes;
 
+use crate::kernel::Write;
 use crate::kernel::abi::TRANSFER_BYTES_MAX;
-use crate::kernel::{Kernel, Write};
 
 /// What is known of the call that last wrote through a descriptor.
 #[derive(Default)]
 pub struct Pieces {
     /// The thread and the offset that its next request would have, with the bytes from there on if they are written.
     next: RefCell<Option<(u32, u64, Bytes)>>,
+    /// Whether that call went to the end, whatever its offset.
+    pub was_append: Cell<bool>,
     /// Whether a write through it has met another node.
     pub is_shared: Cell<bool>,
 }
@@ -37,7 +39,7 @@ pub fn may_be_cut(write: &Write, page_bytes: u64) -> bool {
 }
 
 impl Pieces {
-    pub async fn receive(&self, write: &Write, kernel: &dyn Kernel) -> Piece {
+    pub fn receive(&self, write: &Write) -> Piece {
         match self
             .next
             .take()
@@ -45,17 +47,18 @@ impl Pieces {
         {
             None => Piece::First,
             Some((.., written)) if written.is_empty() => Piece::PerhapsLater,
-            // If the bytes differ, either the call has ended short and this is the next, or its buffer has changed.
+            // If the bytes differ, the call may have ended short, and this be the next. But the next append would begin
+            // after all that was written. So there another thread has changed the buffer, and either will do.
             Some((.., written))
                 if written.starts_with(&write.data)
-                    || write.data.len() <= written.len()
-                        && kernel.write_call(write.clone(), false).await.is_later =>
+                    || self.was_append.get() && write.data.len() <= written.len() =>
             {
                 if write.data.len() < written.len() {
                     self.expect(write, written.slice(write.data.len()..));
                 }
                 Piece::Written
             }
+            Some((.., written)) if write.data.len() <= written.len() => Piece::PerhapsLater,
             Some(_) => Piece::First,
         }
     }

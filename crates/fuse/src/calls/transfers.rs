@@ -170,7 +170,7 @@ impl Adapter {
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
         let write = Write { thread, ino: file.id.block().0, offset, data, is_appender: has(libc::O_APPEND) };
-        let piece = open.pieces.receive(&write, &*self.cache.kernel).await;
+        let piece = open.pieces.receive(&write);
         let (may_be_append, ahead) = match piece {
             Piece::Written => (true, None),
             _ => self.put(inode, &open, &write, piece, is_inside, &sender).await?,
@@ -256,6 +256,7 @@ impl Adapter {
                 _ => WriteAt::Offset(offset),
             };
         };
+        open.pieces.was_append.set(at == WriteAt::End);
         if let Ok((start, growth)) = &outcome {
             open.pieces.is_shared.update(|was| was || !growth.is_empty());
             // The kernel sees to the inode that the call has come through, but not at once.

@@ -90,7 +90,7 @@ pub trait Kernel {
     /// The call that this request belongs to. To place an asynchronous one is costly, and is done only if it `needs_place`.
     fn write_call(&self, write: Write, _needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let place = if write.is_appender { Place::End } else { Place::Offset };
-        Box::pin(async move { WriteCall { place, whole: None, is_last: true, is_later: false } })
+        Box::pin(async move { WriteCall { place, whole: None, is_last: true } })
     }
 
     /// Whether `thread` is a worker of `io_uring`. To see that takes no right to trace it, and waits for nothing.
@@ -272,8 +272,6 @@ pub struct WriteCall {
     pub whole: Option<Bytes>,
     /// False if a later request of the call could look like its first.
     pub is_last: bool,
-    /// Whether the call has a request of this length after its first, and this is not that first.
-    pub is_later: bool,
 }
 
 /// Where a write is meant to go. The kernel passes on neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).

@@ -20,7 +20,7 @@ const DESCRIPTORS_MAX: usize = 1024;
 /// See [`Kernel::write_call`](super::Kernel::write_call).
 pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     let (call, memory) = (registers(write.thread), Memory::of(write.thread));
-    let placed = |place| WriteCall { place, whole: None, is_last: place != Place::Unknown, is_later: false };
+    let placed = |place| WriteCall { place, whole: None, is_last: place != Place::Unknown };
     let (segments, flags) = match call {
         Some((libc::SYS_write | libc::SYS_pwrite64, [_, address, count, ..])) => {
             (memory.buffer(false, address, count), 0)
@@ -36,12 +36,7 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
         }
         Some((FOREIGN, _)) if !write.is_appender => return placed(Place::Doubtful),
         _ if !needs_place => {
-            return WriteCall {
-                place: Place::Unknown,
-                whole: None,
-                is_last: call.is_some(),
-                is_later: false,
-            };
+            return WriteCall { place: Place::Unknown, whole: None, is_last: call.is_some() };
         }
         _ => {
             return placed(match submissions(write.thread, call, &memory) {
@@ -52,15 +47,9 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     };
     let (lengths, length) = (request_lengths(&segments), write.data.len());
     let is_first = lengths.len() > 1 && lengths[0] == length;
-    let whole = is_first.then(|| whole(write, &segments, &memory)).flatten();
-    let begins_call = || {
-        whole.is_some()
-            || is_first && memory.gather(&start_of(&segments, length)).is_some_and(|it| it == write.data)
-    };
     WriteCall {
         place: place_by(write, flags),
-        is_later: lengths.iter().skip(1).any(|it| *it == length) && !begins_call(),
-        whole,
+        whole: is_first.then(|| whole(write, &segments, &memory)).flatten(),
         is_last: lengths.iter().position(|it| *it == length).is_some_and(|index| index + 1 == lengths.len()),
     }
 }
@@ -104,17 +93,6 @@ fn place_among(write: &Write, seen: &Submissions, memory: &Memory) -> Place {
         (false, true) => Place::Offset,
         _ => Place::Doubtful,
     }
-}
-
-/// The segments that hold the first so many `bytes`.
-fn start_of(segments: &[Range<u64>], bytes: usize) -> Vec<Range<u64>> {
-    let mut left = bytes as u64;
-    let cut = |it: &Range<u64>| {
-        let taken = left.min(it.end - it.start);
-        left -= taken;
-        (taken > 0).then_some(it.start..it.start + taken)
-    };
-    segments.iter().filter_map(cut).collect()
 }
 
 fn total(segments: &[Range<u64>]) -> u64 {
