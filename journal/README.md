@@ -85,7 +85,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 ## Bugs
 
 One file for each: how it showed, its cause, its fix or what was tried, its test, and what the fix cost. Older ones are in [bugs](bugs.md).
-The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](promise-check-adf6054.md), [d7d919c](promise-check-d7d919c.md), [ae9e43d](promise-check-ae9e43d.md), [e2fdc14](promise-check-e2fdc14.md) and [19096e4](promise-check-19096e4.md), found many of them.
+The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](promise-check-adf6054.md), [d7d919c](promise-check-d7d919c.md), [ae9e43d](promise-check-ae9e43d.md), [e2fdc14](promise-check-e2fdc14.md), [19096e4](promise-check-19096e4.md) and [a984afa](promise-check-a984afa.md), found many of them.
 
 ### Open
 
