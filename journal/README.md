@@ -91,6 +91,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 
 - [A part of an `RWF_APPEND` whose buffer changes is written twice](bug-a-changed-append-by-flag-is-written-twice.md)
 - [`process_vm_writev` into a shared mapping is lost](bug-a-copy-into-a-mapping-was-lost.md)
+- [The `fsync` of a directory says `EIO` for another file's lost write](bug-a-directorys-fsync-reports-another-files-loss.md)
 - [A write at the end of a short append of many segments is dropped](bug-an-append-after-a-short-one-is-dropped.md)
 - [`getcwd` below a moved directory shows the old path while a parent is busy](bug-getcwd-below-a-moved-directory-shows-the-old-path.md)
 - [Stores to a mapping died with their node after their lock had been given up](bug-stores-died-after-their-lock-was-given-up.md)
