@@ -57,6 +57,30 @@ The first campaign went on to 300,000 seeds, and nine more failed. Only 61201839
 | 61201839 | A `chmod` said `EIO` on a node that had just been fenced, as it may. [A failover put off the node's stop](bug-a-fenced-node-waited-for-the-disk-to-stop.md). New; mended. |
 | 61207818 | Undecided. |
 
+## The campaigns of `a984afa`
+
+These seeds failed with `--syscalls`, from 74000000. The last row is from a campaign of `572451c`, and replays only there. Each was replayed with `--log debug`.
+That shows every call, request and reply, but not what a thread sleeps on, nor when a lock moves. Those are inferred throughout, from the order of events and from the code.
+
+| Seed | What failed | Why | State |
+|---|---|---|---|
+| 74001673 | A store vanished after a load had seen it. | Traced. A punch of its bytes on the same machine had been answered 10 ms before the store, and returned just after it. | [Known, and open](bug-stores-zeroed-a-synced-write.md) |
+| 74089142 | A store vanished after a `splice` had seen it. | Traced. It came between the reply to a punch on the same machine and that call's return. Its page was then read again, with no write-back. | [The same](bug-stores-zeroed-a-synced-write.md) |
+| 74031642 | A store inside the file got `SIGBUS` after 10.6 s, and no node could use the file meanwhile. | Traced: the disk was away for 3.2 s, a punch then began, and another node stored into the hole before the punch was answered. A fault's `READ` of that page failed, and only then did the punch return. Inferred: the recall had used up its 3 s of waiting for a punch before this one began. | [A new way into a known bug; open](bug-fill-waits-for-a-truncate-that-waits-for-it.md) |
+| 74049851 | Two loads got `SIGBUS`, after 11 s and 21 s. The second cannot be explained by any size. | Traced: the node's own `stat` lowered the size beside a fill, a late writer raised it, and an allocation was answered while the fill still waited. One truncator was overtaken, presumably that `stat`. | [Known, and open](bug-fill-waits-for-a-truncate-that-waits-for-it.md), as 61059323 |
+| 74000988, 74115749 | A `splice` said `EIO` after 10 s. | The same, but it was a truncate that was answered, and the file then reached over the page. | [The same](bug-fill-waits-for-a-truncate-that-waits-for-it.md), as 61107470 |
+| 74057926 | An asynchronous read found a file empty, on a node that had been fenced and recovered. | Traced. The node had been paused for 4.2 s, and had woken 4 µs before. The kernel went by its old size, and sent no request. The check excuses that for a mapping and a `splice`, but not for this read. | [Known, and open](bug-pages-stay-behind-a-busy-one.md#what-was-tried) |
+| 74122266 | A `splice` seemed to find a file empty after a write. | Traced. The answer was right: another node had sent the truncate of an `open` with `O_TRUNC` 16 ms before, and died without answering it. The check guessed that this `open` had made the file (`infer_idents`), and so left its truncate out. But it had found the file by a lookup, and sent no `CREATE`. | The simulator's fault, like 61112256; not mended |
+| 72019195 | A store vanished after a `splice` had seen it. | Traced, as 74089142. | [Known, and open](bug-stores-zeroed-a-synced-write.md) |
+
+None seems to come from a change since `0053c95`. That is inferred, since a seed takes another course on other code. Two changes could have added to the stalls:
+
+- Every `open` now lowers a size that is too large, and so does a truncate for every open alias. In 74049851, 74000988 and 74115749 the `stat` that lowered the size began while a fill was waiting, and while no `OPEN` of that inode was unanswered.
+  The traces show no truncate of the file through another name on that node just before. In 74031642 no size was lowered.
+- A check now waits for the node's own `stat`. That path is counted, and none of the seeds in the first five rows reached it.
+
+The stall behind a late writer came three times in the first 120,000 seeds. On `e2fdc14`, a `splice` said `EIO` after such a stall four times in 300,000. So few cannot show whether it has become commoner.
+
 ## What was tried
 
 The check allows two things that it once did not: the later stores above, and an old size while a call whose node has died has yet to return. With both taken back, 5,000 seeds still showed no wrong byte or size.
