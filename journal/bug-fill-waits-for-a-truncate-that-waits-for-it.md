@@ -42,7 +42,7 @@ In seed 61107470 a truncate was let go ahead instead, and another node extended 
 A punch has a way of its own, with no truncate (seed 74031642 of `--syscalls`, on `a984afa`). A recall waits for a punch for 3 s (`PUNCH_MAX`), counted from when it begins to take back the pages.
 The disk was away for longer than that, and a punch began when it was back. So the lock went between the hole and the reply, and another node stored into the hole.
 A fault had locked that page here. It could not be filled with bytes that the puncher would clear, and the puncher slept on it. After 10.6 s the fault ended in `SIGBUS`. No byte was seen to be lost.
-The calls and replies are in the trace; that the 3 s had run out is inferred from the code. No fix has been tried, and only that seed shows it.
+The calls and replies are in the trace; that the 3 s had run out is inferred from the code. No fix has been tried. `a_punch_after_a_stall_of_the_disk_does_not_stop_its_file` plays that seed, and is expected to fail.
 
 ## What was tried
 

@@ -84,3 +84,12 @@ fn every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds() {
 fn a_node_leaves_without_an_error_while_a_thin_disk_is_full() {
     assert_eq!(run(2_002_175, &Options::default()).failure, None);
 }
+
+/// A seed takes another course when the code changes, and may then no longer reach the bug.
+#[test]
+fn a_punch_after_a_stall_of_the_disk_does_not_stop_its_file() {
+    allmend_env::known_race("bug-fill-waits-for-a-truncate-that-waits-for-it", "wrong answer", || {
+        let options = Options { syscalls: true, ..Options::default() };
+        expect_no_failure(Campaign::run(74_031_642..74_031_643, 1, &options, |_, _, _| true), "--syscalls ");
+    });
+}
