@@ -114,6 +114,7 @@ The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](p
 - [A stranger's refused `chown` removes a file's capabilities](bug-a-refused-chown-removes-capabilities.md)
 - [Root of a user namespace leaves another set-group-ID bit than on tmpfs](bug-set-group-id-differs-in-a-user-namespace.md)
 - [A mount finds no room to replay where `fsck` does](bug-a-mount-finds-no-room-to-replay.md)
+- [`torture` saw a recovery 31 s after it had ended](bug-torture-saw-a-recovery-late.md)
 
 ### Fixed in part
 

@@ -59,7 +59,7 @@ The first campaign went on to 300,000 seeds, and nine more failed. Only 61201839
 
 ## The campaigns of `a984afa`
 
-These seeds failed with `--syscalls`, from 74000000. The last row is from a campaign of `572451c`, and replays only there. Each was replayed with `--log debug`.
+Both campaigns were stopped short of 300,000 seeds. Of 150,000 from 75000000, none failed. These eleven failed among just over 190,000 with `--syscalls`, from 74000000. The last row is from a campaign of `572451c`, and replays only there. Each that is traced was replayed with `--log debug`.
 That shows every call, request and reply, but not what a thread sleeps on, nor when a lock moves. Those are inferred throughout, from the order of events and from the code.
 
 | Seed | What failed | Why | State |
@@ -71,9 +71,12 @@ That shows every call, request and reply, but not what a thread sleeps on, nor w
 | 74000988, 74115749 | A `splice` said `EIO` after 10 s. | The same, but it was a truncate that was answered, and the file then reached over the page. | [The same](bug-fill-waits-for-a-truncate-that-waits-for-it.md), as 61107470 |
 | 74057926 | An asynchronous read found a file empty, on a node that had been fenced and recovered. | Traced. The node had been paused for 4.2 s, and had woken 4 µs before. The kernel went by its old size, and sent no request. The check excuses that for a mapping and a `splice`, but not for this read. | [Known, and open](bug-pages-stay-behind-a-busy-one.md#what-was-tried) |
 | 74122266 | A `splice` seemed to find a file empty after a write. | Traced. The answer was right: another node had sent the truncate of an `open` with `O_TRUNC` 16 ms before, and died without answering it. The check guessed that this `open` had made the file (`infer_idents`), and so left its truncate out. But it had found the file by a lookup, and sent no `CREATE`. | The simulator's fault, like 61112256; not mended |
+| 74140067 | A `rename` said `ESTALE`. | Not traced. Another node was renaming a directory of the same name. | Open. `a_rename_among_directories_that_others_rename_does_not_say_estale` plays the seed, and is expected to fail. |
+| 74191238 | A `splice` said `EIO`. | Not traced; it looks like 74115749. | Open |
+| 74186361 | Undecided. | The search gave up. | [Known](bug-the-search-gives-up-on-a-right-history.md) |
 | 72019195 | A store vanished after a `splice` had seen it. | Traced, as 74089142. | [Known, and open](bug-stores-zeroed-a-synced-write.md) |
 
-None seems to come from a change since `0053c95`. That is inferred, since a seed takes another course on other code. Two changes could have added to the stalls:
+None of the traced ones seems to come from a change since `0053c95`. That is inferred, since a seed takes another course on other code. Two changes could have added to the stalls:
 
 - Every `open` now lowers a size that is too large, and so does a truncate for every open alias. In 74049851, 74000988 and 74115749 the `stat` that lowered the size began while a fill was waiting, and while no `OPEN` of that inode was unanswered.
   The traces show no truncate of the file through another name on that node just before. In 74031642 no size was lowered.

@@ -86,10 +86,19 @@ fn a_node_leaves_without_an_error_while_a_thin_disk_is_full() {
 }
 
 /// A seed takes another course when the code changes, and may then no longer reach the bug.
+fn expect_seed_to_show(bug: &str, seed: u64) {
+    allmend_env::known_race(bug, "wrong answer", || {
+        let options = Options { syscalls: true, ..Options::default() };
+        expect_no_failure(Campaign::run(seed..seed + 1, 1, &options, |_, _, _| true), "--syscalls ");
+    });
+}
+
 #[test]
 fn a_punch_after_a_stall_of_the_disk_does_not_stop_its_file() {
-    allmend_env::known_race("bug-fill-waits-for-a-truncate-that-waits-for-it", "wrong answer", || {
-        let options = Options { syscalls: true, ..Options::default() };
-        expect_no_failure(Campaign::run(74_031_642..74_031_643, 1, &options, |_, _, _| true), "--syscalls ");
-    });
+    expect_seed_to_show("bug-fill-waits-for-a-truncate-that-waits-for-it", 74_031_642);
+}
+
+#[test]
+fn a_rename_among_directories_that_others_rename_does_not_say_estale() {
+    expect_seed_to_show("bug-the-simulated-kernel-still-fails-some-seeds", 74_140_067);
 }
