@@ -87,7 +87,7 @@ fn a_node_leaves_without_an_error_while_a_thin_disk_is_full() {
 
 /// A seed takes another course when the code changes, and may then no longer reach the bug.
 fn expect_seed_to_show(bug: &str, seed: u64) {
-    allmend_env::known_race(bug, "wrong answer", || {
+    allmend_env::known_race(bug, "wrong answer", move || {
         let options = Options { syscalls: true, ..Options::default() };
         expect_no_failure(Campaign::run(seed..seed + 1, 1, &options, |_, _, _| true), "--syscalls ");
     });
