@@ -52,7 +52,7 @@ The model has two paths and gives no key back, so both rules rest on argument an
 
 All are in `cluster/tests/simulated/failovers.rs`. In each, without its fix, a write lands after the fence.
 
-- `a_fence_waits_for_a_write_that_its_victim_was_draining_when_the_array_lost_the_draining_key`, and the one after it. `models/check-paths` has a counterexample for each, with `-DNO_KEEPING_MARK` and `-DNO_STOP_AT_NOTE`.
+- `a_fence_waits_for_a_write_that_its_victim_was_draining_when_the_array_lost_the_draining_key`, and the one after it. `tools/models/check-paths` has a counterexample for each, with `-DNO_KEEPING_MARK` and `-DNO_STOP_AT_NOTE`.
 - `a_change_of_key_that_was_lost_with_its_connection_does_not_bring_the_plain_key_back`.
 - `a_fence_waits_for_a_draining_victims_write_though_the_array_gives_the_plain_key_back`, and the one after it.
 

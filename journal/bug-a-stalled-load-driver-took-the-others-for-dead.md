@@ -16,4 +16,4 @@ Only the time in which the driver has listened counts, and of a gap in that no m
 
 ## Test
 
-`a_driver_that_has_stalled_takes_no_other_for_silent_until_it_has_listened`, in `crates/bench/src/news.rs`.
+`a_driver_that_has_stalled_takes_no_other_for_silent_until_it_has_listened`, in `tools/bench/src/news.rs`.

@@ -11,7 +11,7 @@ A drain goes on only once its path has been vetted, and in standby it cannot be.
 
 ## Fix
 
-A path that has its draining key and cannot read is always drained from one that works (`iscsi/src/registrar.rs`). It then registers anew. This is the usual drain, which `models/paths.pml` already lets begin at any time.
+A path that has its draining key and cannot read is always drained from one that works (`iscsi/src/registrar.rs`). It then registers anew. This is the usual drain, which `tools/models/paths.pml` already lets begin at any time.
 
 A path that stayed down kept its draining key in the same way, which was found in reading. It is now drained too, once a list of the keys has shown that key.
 

@@ -29,7 +29,7 @@ The node cannot wait without limit for a notification or a `stat` of its own, si
 ## Test
 
 `no_news_overtakes_a_reply_whose_thread_waits_for_a_processor` and the like, in `crates/fuse/src/cache/size/tests.rs`.
-For the rest, `every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds`, in `crates/sim/tests/campaign.rs`, may fail now and then.
+For the rest, `every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds`, in `tools/sim/tests/campaign.rs`, may fail now and then.
 
 ## Cost
 

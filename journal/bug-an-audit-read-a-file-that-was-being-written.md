@@ -11,7 +11,7 @@ its files in place, and the audit took an empty one for a wrong answer. A real r
 A driver tells the others when its load is over, and audits only once each of them has said so, or has fallen silent.
 
 ## Test
-`no_machine_audits_while_another_still_writes`, in `crates/bench/tests/local.rs`.
+`no_machine_audits_while_another_still_writes`, in `tools/bench/tests/local.rs`.
 
 ## Cost
 The drivers have one more message, so all drivers of a run must be of one version.

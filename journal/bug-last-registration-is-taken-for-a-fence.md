@@ -17,7 +17,7 @@ The model had never lost a registration. Once it did, it showed that a path whic
 
 ## Test
 
-`cluster/tests/simulated/failovers.rs`: `a_node_that_loses_its_last_registration_goes_on`, and the one after it. `models/check-paths` with `-DSLOT`.
+`cluster/tests/simulated/failovers.rs`: `a_node_that_loses_its_last_registration_goes_on`, and the one after it. `tools/models/check-paths` with `-DSLOT`.
 
 ## Cost
 

@@ -19,7 +19,7 @@ All nodes give up a hung controller within the same 200 ms, so their drains run 
 
 ## Fix
 
-1. With only one other path, a preemption that is answered GOOD has taken that path's registration, whatever came before. The writes in doubt are sent again at that moment (`iscsi/src/registrar.rs`, and `models/paths.pml`).
+1. With only one other path, a preemption that is answered GOOD has taken that path's registration, whatever came before. The writes in doubt are sent again at that moment (`iscsi/src/registrar.rs`, and `tools/models/paths.pml`).
 2. A connection that must end sends nothing more, but waits up to 100 ms for the answers to its writes and preemptions (`iscsi/src/connection.rs`). The writes are still treated as unanswered, since the reservation may have gone.
 3. A node with several paths always ticks every 200 ms.
 

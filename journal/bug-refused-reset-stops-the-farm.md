@@ -15,7 +15,7 @@ When no preemption proves that a lost path's writes have ended, a reset was the 
 Each case has a proof of its own, and no bound is shortened.
 
 - **The failover.** A drain that finds the lost path's key gone could not tell whether a fencer had taken it, and was still waiting for its writes. But a fencer leaves a note first. So if the reset is refused, the node reads its
-  control sector. With no note there, the array has lost the registration, and that path's commands with it (`iscsi/src/registrar.rs`, and `models/paths.pml` with `-DSLOT`).
+  control sector. With no note there, the array has lost the registration, and that path's commands with it (`iscsi/src/registrar.rs`, and `tools/models/paths.pml` with `-DSLOT`).
 - **The remount.** The second fencer gave up on the first after 1 s and preempted too, which spoilt the first one's proof. If no key is left to take, it now sends nothing and spoils nothing. It waits for the reset or for
   the first one's record, whichever comes first (`cluster/src/fence.rs`).
 

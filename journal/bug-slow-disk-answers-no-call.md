@@ -18,7 +18,7 @@ A void node beats on, so success alone proves nothing. The heartbeat must *renew
 
 ## Test
 
-`cluster/tests/simulated/slowness.rs`. `models/check-leases` has the rule, and a counterexample for each half of it. A slow disk is also a fault of the simulated storms.
+`cluster/tests/simulated/slowness.rs`. `tools/models/check-leases` has the rule, and a counterexample for each half of it. A slow disk is also a fault of the simulated storms.
 
 ## Cost
 

@@ -4,7 +4,7 @@
 
 ## How it showed
 
-Now and then one or two tests of `crates/bench/tests/local.rs` failed, and seldom the same ones. A run had made no call in its 300 ms, or its pool had not grown in 3 s,
+Now and then one or two tests of `tools/bench/tests/local.rs` failed, and seldom the same ones. A run had made no call in its 300 ms, or its pool had not grown in 3 s,
 or a node had changed nothing in the second before it was killed. Beside a 64-node torture, 4 of 6 runs of that file failed.
 
 ## Cause
@@ -20,7 +20,7 @@ Three scenes show how soon the driver acts, and are played again at the same len
 
 ## Test
 
-All of `crates/bench/tests/local.rs`.
+All of `tools/bench/tests/local.rs`.
 
 ## Cost
 

@@ -16,4 +16,4 @@ Both only leave orders out, so no history passes that did not have an order. A s
 With `--syscalls --kills all`, 15 of 5,000 seeds were undecided before, and 3 after. Those have a dozen killed appends in a row and no look at the size between them.
 
 ## Test
-`a_late_read_may_show_either_write_of_each_of_many_pairs_but_no_third`, in `crates/sim/src/model/tests.rs`. None for what is left: seeds take another course with each change to the code.
+`a_late_read_may_show_either_write_of_each_of_many_pairs_but_no_third`, in `tools/sim/src/model/tests.rs`. None for what is left: seeds take another course with each change to the code.

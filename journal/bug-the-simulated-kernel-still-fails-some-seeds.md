@@ -91,4 +91,4 @@ They stay all the same, since both are rare and neither can be prevented. The ke
 
 ## Test
 
-The campaigns in `crates/sim/tests/campaign.rs`, and the tests that those files name. No single seed is kept, since it takes another course with each change to the code.
+The campaigns in `tools/sim/tests/campaign.rs`, and the tests that those files name. No single seed is kept, since it takes another course with each change to the code.

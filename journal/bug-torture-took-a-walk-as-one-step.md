@@ -17,4 +17,4 @@ the walk ran, an exchange took the tree from that name, and a removal of a name 
 
 ## Test
 
-`a_walk_may_find_no_leaf_only_if_its_tree_was_exchanged_and_felled_while_it_ran`, in `crates/torture/src/check/tests.rs`, with the nearest histories that must still fail.
+`a_walk_may_find_no_leaf_only_if_its_tree_was_exchanged_and_felled_while_it_ran`, in `tools/torture/src/check/tests.rs`, with the nearest histories that must still fail.

@@ -19,12 +19,12 @@ What it was, what found it, and why earlier tests had not.
 - **FUSE: the holder of a hot directory kept stale names in its own kernel.** It changes the directory for others without the lock moving, so no recall was made. Found by `allmend torture` and the bench's checks, with no fault; the simulator has no kernel. Test: `the_holder_of_a_hot_directory_sees_the_changes_that_it_makes_for_others`.
 - **FUSE: a cached read ran past the end of a file that had shrunk elsewhere, while a local truncate was waiting.** The kernel takes no size from anyone while its own truncate is out. Found while chasing an old size that `allmend torture` reported; no test had held a truncate. Test: `sizes_stay_current_while_a_truncate_on_the_same_node_is_waiting`.
 - **fsck: a repair acted on writes of a killed repair that were readable and not durable,** and a restart of the disk then cost a file. Found by killing repairs at random under a volatile cache; the single cases never restarted the disk. Test: `a_repair_that_is_killed_at_any_moment_loses_nothing`.
-- **Format: junk in a coordinating sector's padding made every compare-and-write on it miscompare for ever.** The decoder ignored the padding and the writer expected zeros. Found by fuzzing volumes; the unit tests flipped bits without sealing again. Input: `fuzz/regressions/mount/junk-in-the-views-padding`.
+- **Format: junk in a coordinating sector's padding made every compare-and-write on it miscompare for ever.** The decoder ignored the padding and the writer expected zeros. Found by fuzzing volumes; the unit tests flipped bits without sealing again. Input: `tools/fuzz/regressions/mount/junk-in-the-views-padding`.
 - **Mount: the first mount after a crash hung if the dead node's journal or control sector was damaged,** and kept `fsck` out meanwhile. It now fails and says why. Found by fuzzing volumes; the cluster's tests had the survivor already mounted. Inputs: `fuzz/regressions/mount/a-dead-nodes-*`.
-- **Locks: a keepers' record that named a view which does not exist stalled its partition for good.** Found by fuzzing volumes; no other test lets the view go back. Inputs: `fuzz/regressions/mount/the-view-has-gone-back`, `fuzz/regressions/fsck/a-keepers-record-from-the-future`.
+- **Locks: a keepers' record that named a view which does not exist stalled its partition for good.** Found by fuzzing volumes; no other test lets the view go back. Inputs: `tools/fuzz/regressions/mount/the-view-has-gone-back`, `tools/fuzz/regressions/fsck/a-keepers-record-from-the-future`.
 - **Cluster: a control sector that was behind the view let a node mount without being a member, and wait for ever;** `fsck` called that volume clean. Found by fuzzing volumes; each sector had only been checked by itself. Test: `a_control_sector_that_has_gone_back_is_rebuilt`.
-- **Cluster: a repair gave up if both the view and a control sector were damaged,** which is what overwriting the start of the disk does, and failed on a tenant with key zero. Found by fuzzing volumes; the tests planted one piece of damage at a time. Test: `nothing_is_lost_when_the_start_of_the_disk_is_overwritten`; input: `fuzz/regressions/fsck/a-tenant-with-key-zero`.
-- **fsck passed a directory that was flagged as having a name in doubt,** which a mount refuses. Found by the fuzzer's comparison of the two; the flag was newer than the check. Input: `fuzz/regressions/fsck/a-directory-in-doubt`.
+- **Cluster: a repair gave up if both the view and a control sector were damaged,** which is what overwriting the start of the disk does, and failed on a tenant with key zero. Found by fuzzing volumes; the tests planted one piece of damage at a time. Test: `nothing_is_lost_when_the_start_of_the_disk_is_overwritten`; input: `tools/fuzz/regressions/fsck/a-tenant-with-key-zero`.
+- **fsck passed a directory that was flagged as having a name in doubt,** which a mount refuses. Found by the fuzzer's comparison of the two; the flag was newer than the check. Input: `tools/fuzz/regressions/fsck/a-directory-in-doubt`.
 - **Cluster: the smaller side of a partition hung for good if the larger died before the verdict.** It had stepped back as suspect, and a suspect neither watches nor judges. Now it comes forward again once the verdict is overdue. Found by review; the storms mend every cut and remount every node before they check that all has ended. Test: `the_smaller_side_goes_on_if_the_larger_dies_before_the_verdict`.
 - **Cluster: one unreadable heartbeat sector stopped every recovery,** even a free slot's, since neighbouring sectors are read in one command and an error ended the round. Found by review; the cluster's tests had only I/O errors that pass. Test: `an_unreadable_heartbeat_sector_holds_up_no_recovery`.
 - **File system: `fsync` did not cover what another node had written or renamed.** It committed only the caller's journal, so the writer's crash lost what `fsync` had confirmed. Found by review; `close` and `fsync` were one call, and the simulator's model asked no more of it than of `close`. Tests: `an_fsync_covers_what_another_node_wrote`, and its twin for directories.
@@ -64,7 +64,7 @@ What it was, what found it, and why earlier tests had not.
 - **Cluster: `status` took over four minutes on a wiped table of control sectors,** and `fsck --repair` twice that. Each of 512 damaged sectors was given its half second in turn. Found by reading; the tests of damage use a volume of three slots, in virtual time. Test: `a_whole_table_of_damaged_control_sectors_is_read_as_soon_as_one`.
 - **`allmend up` waited for ever under `ALLMEND_LOG=warn`,** for a line that its nodes then did not log. Found by reading; the tests left the filter alone. Test: `up_starts_even_if_only_warnings_are_logged`.
 - **`allmend fsck | head` could abort,** so that its exit code was none of fsck(8)'s. Found by reading; the tests read all of the report. Test: `the_exit_code_is_the_verdict_even_if_nobody_reads_the_report`.
-- **fsck's report did not say that it had taken the reservation again,** so a volume that no node would mount was simply "clean". Found by holding a mount's refusals against fsck, with one bit flipped at a time in the coordinating sectors; the fuzzer had accepted any refusal. Input: `fuzz/regressions/mount/the-view-names-another-sentinel`.
+- **fsck's report did not say that it had taken the reservation again,** so a volume that no node would mount was simply "clean". Found by holding a mount's refusals against fsck, with one bit flipped at a time in the coordinating sectors; the fuzzer had accepted any refusal. Input: `tools/fuzz/regressions/mount/the-view-names-another-sentinel`.
 - **FUSE: `stat` missed another node's growth while a `truncate` or `fallocate` on its own node was growing the file.** The kernel then shows no more than its own size. Found by the fault test, once in 47 million calls; the test of a waiting truncate only shrank the file. Test: `stat_shows_growth_elsewhere_while_a_call_on_the_same_node_is_growing_the_file`.
 - **FUSE: a node that kept writing a file never obeyed a `chmod` made elsewhere.** Found by reading the kernel's source; the tests changed the modes of directories and of idle files. Test: `a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another`.
 - **FUSE: a worker of `io_uring` was taken to be in the system call during which it was started,** so its `statx` of a hot directory could pass for a permission check and get old times. Found by reading, and seen in `/proc`. Test, of reading that line only: `a_worker_of_io_uring_is_not_taken_to_be_in_the_call_that_started_it`.

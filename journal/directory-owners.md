@@ -81,7 +81,7 @@ when one other node has made all the recent changes, or when the questions so ou
 
 ## What checked it
 
-`models/owners.pml` has one file, three names, an asker, an owner and a rival, with a death at any step. It holds in 517,455 states, and fails without each of six rules. `owners/steps.rs` strikes 18 kinds of change at
+`tools/models/owners.pml` has one file, three names, an asker, an owner and a rival, with a death at any step. It holds in 517,455 states, and fails without each of six rules. `owners/steps.rs` strikes 18 kinds of change at
 each of their steps with nine faults, under load. The simulation passed 20,000 new seeds on `94ddef8`.
 
 A hostile reading of this page, before any code, made 15 points. Three would have freed a file that still had a name: a rename that overtakes the undurable resolving of its file's create, a name "known" from a lookup

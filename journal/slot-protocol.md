@@ -15,9 +15,9 @@ so a heartbeat sector. If one dies holding a slot lock, somebody must be able to
 expired, and anyone may take the node out of the view. The other order frees the slot up to 200 ms sooner, but the next tenant
 overwrites the heartbeat that the lease is counted from.
 
-**The model** (`models/slots.pml`) has 238,000 states for safety and 498,000 for liveness. Its first liveness check could not
+**The model** (`tools/models/slots.pml`) has 238,000 states for safety and 498,000 for liveness. Its first liveness check could not
 fail: with the takeover of a dead recoverer removed it still passed, because everything then blocks, and spin's search for fair
-cycles saw no cycle. A process that ticks for ever fixed it. That is why `models/check-slots` demands a counterexample for each
+cycles saw no cycle. A process that ticks for ever fixed it. That is why `tools/models/check-slots` demands a counterexample for each
 rule that it takes out.
 
 **The simulator** ran 20,000 storms of 60 random strikes each, and more at failpoints, without a failure. They replaced 36,827
