@@ -5,360 +5,360 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 
 ## Membership and recovery
 
-- [failure-detection](failure-detection.md): signs of life go over the network, and verdicts come from the disk.
-- [void-leases](void-leases.md): a silent node loses its shared locks with its lease, and keeps its mount.
-- [slot-protocol](slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
-- [multipath](multipath.md): several paths under one fence, and a proof in place of a timeout.
-- [view](view.md): 1,024 members behind a compare-and-write of one sector.
-- [peer-connections](peer-connections.md): numbered messages, so that no connection need be refused.
-- [redo-journal](redo-journal.md): group commit, release records, and a replay in one pass.
+- [failure-detection](decisions/failure-detection.md): signs of life go over the network, and verdicts come from the disk.
+- [void-leases](decisions/void-leases.md): a silent node loses its shared locks with its lease, and keeps its mount.
+- [slot-protocol](decisions/slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
+- [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
+- [view](decisions/view.md): 1,024 members behind a compare-and-write of one sector.
+- [peer-connections](decisions/peer-connections.md): numbered messages, so that no connection need be refused.
+- [redo-journal](decisions/redo-journal.md): group commit, release records, and a replay in one pass.
 
 ## Locks
 
-- [lock-keepers](lock-keepers.md): a sector for each partition says who last kept it.
-- [lock-handoff](lock-handoff.md): a grant goes down a chain of three keepers.
-- [wake-ups](wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
-- [file-ids](file-ids.md): an id names its creator, so a create sends no message.
-- [hot-directories](hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
-- [directory-owners](directory-owners.md): one owner serves every change of a shared directory, and a file's lock is the lease on its names.
-- [hot-directory-queue](hot-directory-queue.md): why a hot directory's queue never drained.
-- [permission-checks](permission-checks.md): half of a holder's work was the kernel checking permissions.
-- [trails](trails.md): the locks of a deep path are fetched side by side.
-- [late-requests](late-requests.md): keeping a holder from serving a node that has been recovered.
-- [prefetching](prefetching.md): locks, inodes and small files come in bulk ahead of a walk, and the node polls for its next call.
-- [name-locks](name-locks.md): a second lock for each directory; built, measured, and removed.
-- [moving-directories](moving-directories.md): a move locks its own ancestors, and not the whole tree.
-- [advisory-locks](advisory-locks.md): each node records only its own `flock` and `fcntl` locks.
-- [long-turns](long-turns.md): no call of a user holds the event loop, or takes memory without bound.
+- [lock-keepers](decisions/lock-keepers.md): a sector for each partition says who last kept it.
+- [lock-handoff](decisions/lock-handoff.md): a grant goes down a chain of three keepers.
+- [wake-ups](decisions/wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
+- [file-ids](decisions/file-ids.md): an id names its creator, so a create sends no message.
+- [hot-directories](decisions/hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
+- [directory-owners](decisions/directory-owners.md): one owner serves every change of a shared directory, and a file's lock is the lease on its names.
+- [hot-directory-queue](decisions/hot-directory-queue.md): why a hot directory's queue never drained.
+- [permission-checks](decisions/permission-checks.md): half of a holder's work was the kernel checking permissions.
+- [trails](decisions/trails.md): the locks of a deep path are fetched side by side.
+- [late-requests](decisions/late-requests.md): keeping a holder from serving a node that has been recovered.
+- [prefetching](decisions/prefetching.md): locks, inodes and small files come in bulk ahead of a walk, and the node polls for its next call.
+- [name-locks](decisions/name-locks.md): a second lock for each directory; built, measured, and removed.
+- [moving-directories](decisions/moving-directories.md): a move locks its own ancestors, and not the whole tree.
+- [advisory-locks](decisions/advisory-locks.md): each node records only its own `flock` and `fcntl` locks.
+- [long-turns](decisions/long-turns.md): no call of a user holds the event loop, or takes memory without bound.
 
 ## Files and space
 
-- [forged-metadata](forged-metadata.md): blocks and commits have a keyed seal in place of a checksum.
-- [one-tree](one-tree.md): one B+tree a file, with versions in its pointers.
-- [write-back](write-back.md): space is reserved at `write`, and blocks are chosen late.
-- [carried-data](carried-data.md): why a small file's `close` still waits for two writes.
-- [lost-writes](lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.
-- [unmap](unmap.md): an UNMAP is a write; where free space is remembered across a crash.
-- [bad-sectors](bad-sectors.md): spares below the file system, and a table that travels with the view.
-- [ledger-room](ledger-room.md): a transaction that would crowd the ledger is turned back, and its call starts again.
-- [space-pools](space-pools.md): nodes own pools of extents, and hold no allocation group.
-- [full-volume](full-volume.md): one round serves or refuses the starving calls of all nodes.
-- [full-preallocation](full-preallocation.md): space set aside is filled with zeros if the tree has no room to cut it.
-- [age](age.md): long runs are kept for large files.
-- [growing](growing.md): room is kept for the tables, and the rest is appended.
-- [room-to-grow](room-to-grow.md): feature flags, spare bytes, and ranges of protocol versions.
-- [running-a-studio](running-a-studio.md): damaged names, what `top` shows, times of birth, and the packages.
-- [fsck-walk](fsck-walk.md): a walk in sorted waves, with no table of inodes.
-- [fsck-repair](fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.
-- [salvage](salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
+- [forged-metadata](decisions/forged-metadata.md): blocks and commits have a keyed seal in place of a checksum.
+- [one-tree](decisions/one-tree.md): one B+tree a file, with versions in its pointers.
+- [write-back](decisions/write-back.md): space is reserved at `write`, and blocks are chosen late.
+- [carried-data](decisions/carried-data.md): why a small file's `close` still waits for two writes.
+- [lost-writes](decisions/lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.
+- [unmap](decisions/unmap.md): an UNMAP is a write; where free space is remembered across a crash.
+- [bad-sectors](decisions/bad-sectors.md): spares below the file system, and a table that travels with the view.
+- [ledger-room](decisions/ledger-room.md): a transaction that would crowd the ledger is turned back, and its call starts again.
+- [space-pools](decisions/space-pools.md): nodes own pools of extents, and hold no allocation group.
+- [full-volume](decisions/full-volume.md): one round serves or refuses the starving calls of all nodes.
+- [full-preallocation](decisions/full-preallocation.md): space set aside is filled with zeros if the tree has no room to cut it.
+- [age](decisions/age.md): long runs are kept for large files.
+- [growing](decisions/growing.md): room is kept for the tables, and the rest is appended.
+- [room-to-grow](decisions/room-to-grow.md): feature flags, spare bytes, and ranges of protocol versions.
+- [running-a-studio](decisions/running-a-studio.md): damaged names, what `top` shows, times of birth, and the packages.
+- [fsck-walk](decisions/fsck-walk.md): a walk in sorted waves, with no table of inodes.
+- [fsck-repair](decisions/fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.
+- [salvage](decisions/salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
 
 ## The kernel and the disk
 
-- [kernel-boundary](kernel-boundary.md): the node checks rights, each name has its own inode, and nobody looks at a caller's system call.
-- [mapped-pages](mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
-- [kernel-caches](kernel-caches.md), [kernel-races](kernel-races.md): the first boundary, which those replaced, and what it taught.
-- [killed-callers](killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
-- [fuse-codec](fuse-codec.md): why no FUSE library would do.
-- [disk-fence](disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
-- [who-may-log-in](who-may-log-in.md): the disk of `allmend up` asks the kernel which user is calling.
-- [disk-speed](disk-speed.md): a thread for each connection, and striped files.
+- [kernel-boundary](decisions/kernel-boundary.md): the node checks rights, each name has its own inode, and nobody looks at a caller's system call.
+- [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
+- [kernel-caches](decisions/kernel-caches.md), [kernel-races](decisions/kernel-races.md): the first boundary, which those replaced, and what it taught.
+- [killed-callers](decisions/killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
+- [fuse-codec](decisions/fuse-codec.md): why no FUSE library would do.
+- [disk-fence](decisions/disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
+- [who-may-log-in](decisions/who-may-log-in.md): the disk of `allmend up` asks the kernel which user is calling.
+- [disk-speed](decisions/disk-speed.md): a thread for each connection, and striped files.
 
 ## Testing and measuring
 
-- [simulator](simulator.md): an executor that jumps from event to event, and can pause a process.
-- [simulation-model](simulation-model.md): record every answer, and search for an order afterwards.
-- [kernel-model](kernel-model.md): Linux, modelled behind the bytes of `/dev/fuse`, and held against the real one.
-- [recovery-tests](recovery-tests.md): stopping real processes at an exact step.
-- [torture-checker](torture-checker.md): judging what clients saw while nodes died.
-- [tangled-histories](tangled-histories.md): deciding an order when a hundred calls failed at once.
-- [hostile-reading](hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
-- [outside-judges](outside-judges.md): what other people's tests found, and which alarms were not ours.
-- [fuzzing](fuzzing.md): edits to a real volume, sealed again to get past the checksums.
-- [watching](watching.md): `allmend top` visits the nodes' own ports, and takes no slot.
-- [bench-driver](bench-driver.md): a load that charges a stall fully, and does not spread it.
-- [bench-realism](bench-realism.md): ordinary users, warm caches, jobs that wait, freshness between machines, and waits counted in a row.
-- [scale](scale.md): what grew with machines, nodes, files and age.
-- [idle-cost](idle-cost.md): what an idle node wakes for, and why its disk commands stay.
-- [baseline](baseline.md): the commit that gains are measured against, and why it is not untuned.
-- [bugs](bugs.md): every bug that a test or a review found, and why earlier tests had not.
+- [simulator](decisions/simulator.md): an executor that jumps from event to event, and can pause a process.
+- [simulation-model](decisions/simulation-model.md): record every answer, and search for an order afterwards.
+- [kernel-model](decisions/kernel-model.md): Linux, modelled behind the bytes of `/dev/fuse`, and held against the real one.
+- [recovery-tests](decisions/recovery-tests.md): stopping real processes at an exact step.
+- [torture-checker](decisions/torture-checker.md): judging what clients saw while nodes died.
+- [tangled-histories](decisions/tangled-histories.md): deciding an order when a hundred calls failed at once.
+- [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
+- [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
+- [fuzzing](decisions/fuzzing.md): edits to a real volume, sealed again to get past the checksums.
+- [watching](decisions/watching.md): `allmend top` visits the nodes' own ports, and takes no slot.
+- [bench-driver](decisions/bench-driver.md): a load that charges a stall fully, and does not spread it.
+- [bench-realism](decisions/bench-realism.md): ordinary users, warm caches, jobs that wait, freshness between machines, and waits counted in a row.
+- [scale](decisions/scale.md): what grew with machines, nodes, files and age.
+- [idle-cost](decisions/idle-cost.md): what an idle node wakes for, and why its disk commands stay.
+- [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
+- [bugs](bugs/README.md): every bug that a test or a review found, and why earlier tests had not.
 
 ## Bugs
 
-One file for each: how it showed, its cause, its fix or what was tried, its test, and what the fix cost. Older ones are in [bugs](bugs.md).
-The checks of every promise, on [548bb41](promise-check-548bb41.md), [adf6054](promise-check-adf6054.md), [d7d919c](promise-check-d7d919c.md), [ae9e43d](promise-check-ae9e43d.md), [e2fdc14](promise-check-e2fdc14.md), [19096e4](promise-check-19096e4.md) and [a984afa](promise-check-a984afa.md), found many of them.
+One file for each: how it showed, its cause, its fix or what was tried, its test, and what the fix cost. Older ones are in [bugs](bugs/README.md).
+The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md) and [a984afa](checks/promise-check-a984afa.md), found many of them.
 
 ### Open
 
-- [A part of an `RWF_APPEND` whose buffer changes is written twice](bug-a-changed-append-by-flag-is-written-twice.md)
-- [`process_vm_writev` into a shared mapping is lost](bug-a-copy-into-a-mapping-was-lost.md)
-- [The `fsync` of a directory says `EIO` for another file's lost write](bug-a-directorys-fsync-reports-another-files-loss.md)
-- [A write at the end of a short append of many segments is dropped](bug-an-append-after-a-short-one-is-dropped.md)
-- [`getcwd` below a moved directory shows the old path while a parent is busy](bug-getcwd-below-a-moved-directory-shows-the-old-path.md)
-- [Stores to a mapping died with their node after their lock had been given up](bug-stores-died-after-their-lock-was-given-up.md)
-- [A full thin disk that cannot flush stops recovery](bug-a-full-disk-that-cannot-flush-stops-recovery.md)
-- [A hung controller held up calls that had nothing to do with it](bug-a-hung-controller-held-up-bystanders.md)
-- [An O_PATH descriptor does not keep a file that another node removes](bug-a-path-descriptor-loses-a-file-removed-elsewhere.md)
-- [A read from another volume into a shared mapping is lost](bug-a-read-from-another-volume-was-lost.md)
-- [A `rename` of one hard link onto another is refused to a caller who may not remove them](bug-a-rename-between-two-links-can-be-refused.md)
-- [A store past the end of a file enters it when its node extends it](bug-a-store-past-the-end-entered-the-file.md)
-- [A write waits for the fence of a silent reader](bug-a-write-waits-for-a-silent-reader.md)
-- [A file handle is stale though its file exists](bug-file-handles-do-not-last.md)
-- [getcwd on a paused node shows a moved directory's old path](bug-getcwd-on-a-paused-node-shows-the-old-path.md)
-- [A killed job waits behind another job's call](bug-killed-job-waits-behind-anothers-call.md)
-- [A lease is believed after a pause that the clock did not see](bug-lease-outlives-a-hidden-pause.md)
-- [A lock on a directory excludes only its own node](bug-locks-on-directories-stay-on-one-node.md)
-- [The parent of a moved directory can be out of reach](bug-the-parent-of-a-moved-directory-is-out-of-reach.md)
-- [Three dead keepers hold up locks that they never held](bug-three-dead-keepers-stall-untouched-locks.md)
-- [The write-back of an earlier store erases a file's capabilities](bug-a-write-back-erases-later-capabilities.md)
-- [A program that another node has renamed keeps its old path in `/proc`](bug-a-renamed-program-keeps-its-old-path.md)
-- [A stranger's refused `chown` removes a file's capabilities](bug-a-refused-chown-removes-capabilities.md)
-- [Root of a user namespace leaves another set-group-ID bit than on tmpfs](bug-set-group-id-differs-in-a-user-namespace.md)
-- [A mount finds no room to replay where `fsck` does](bug-a-mount-finds-no-room-to-replay.md)
-- [`torture` saw a recovery 31 s after it had ended](bug-torture-saw-a-recovery-late.md)
+- [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)
+- [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
+- [The `fsync` of a directory says `EIO` for another file's lost write](bugs/a-directorys-fsync-reports-another-files-loss.md)
+- [A write at the end of a short append of many segments is dropped](bugs/an-append-after-a-short-one-is-dropped.md)
+- [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
+- [Stores to a mapping died with their node after their lock had been given up](bugs/stores-died-after-their-lock-was-given-up.md)
+- [A full thin disk that cannot flush stops recovery](bugs/a-full-disk-that-cannot-flush-stops-recovery.md)
+- [A hung controller held up calls that had nothing to do with it](bugs/a-hung-controller-held-up-bystanders.md)
+- [An O_PATH descriptor does not keep a file that another node removes](bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md)
+- [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)
+- [A `rename` of one hard link onto another is refused to a caller who may not remove them](bugs/a-rename-between-two-links-can-be-refused.md)
+- [A store past the end of a file enters it when its node extends it](bugs/a-store-past-the-end-entered-the-file.md)
+- [A write waits for the fence of a silent reader](bugs/a-write-waits-for-a-silent-reader.md)
+- [A file handle is stale though its file exists](bugs/file-handles-do-not-last.md)
+- [getcwd on a paused node shows a moved directory's old path](bugs/getcwd-on-a-paused-node-shows-the-old-path.md)
+- [A killed job waits behind another job's call](bugs/killed-job-waits-behind-anothers-call.md)
+- [A lease is believed after a pause that the clock did not see](bugs/lease-outlives-a-hidden-pause.md)
+- [A lock on a directory excludes only its own node](bugs/locks-on-directories-stay-on-one-node.md)
+- [The parent of a moved directory can be out of reach](bugs/the-parent-of-a-moved-directory-is-out-of-reach.md)
+- [Three dead keepers hold up locks that they never held](bugs/three-dead-keepers-stall-untouched-locks.md)
+- [The write-back of an earlier store erases a file's capabilities](bugs/a-write-back-erases-later-capabilities.md)
+- [A program that another node has renamed keeps its old path in `/proc`](bugs/a-renamed-program-keeps-its-old-path.md)
+- [A stranger's refused `chown` removes a file's capabilities](bugs/a-refused-chown-removes-capabilities.md)
+- [Root of a user namespace leaves another set-group-ID bit than on tmpfs](bugs/set-group-id-differs-in-a-user-namespace.md)
+- [A mount finds no room to replay where `fsck` does](bugs/a-mount-finds-no-room-to-replay.md)
+- [`torture` saw a recovery 31 s after it had ended](bugs/torture-saw-a-recovery-late.md)
 
 ### Fixed in part
 
-- [`chown(-1, -1)` left a program's set-ID bits](bug-a-chown-of-nothing-kept-the-set-id-bits.md)
-- [A crash took back space that had been set aside](bug-a-crash-took-back-space-set-aside.md)
-- [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bug-a-fill-waited-for-a-size-that-waited-for-it.md)
-- [A hole whose edge could not be written stopped every change of its file](bug-a-hole-with-a-bad-edge-stops-its-file.md)
-- [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bug-a-lock-outlived-a-close-during-its-wait.md)
-- [An open FIFO or directory that another node has removed shows old attributes](bug-a-removed-fifo-shows-old-attributes.md)
-- [A repair on a full thin disk left a volume that nobody could mount](bug-a-repair-on-a-full-thin-disk-locked-the-volume.md)
-- [A ring was taken for idle, or not seen, and its read or append was lost](bug-a-ring-was-not-seen.md)
-- [The close of a direct descriptor of io_uring confirmed nothing](bug-a-rings-close-confirmed-nothing.md)
-- [A seek on a node that was leaving found an end at 2^62](bug-a-seek-found-the-hidden-end.md)
-- [A job that got no processor held up a file for every node](bug-a-starved-job-holds-up-a-file.md)
-- [A thread that runs over a second late undoes what its kernel has been told since](bug-a-thread-that-runs-late-undoes-news.md)
-- [An ordinary user's mount went by an old mode](bug-a-users-mount-goes-by-an-old-mode.md)
-- [A walk waited for the silent owner of a directory on its way](bug-a-walk-waits-for-a-silent-owner.md)
-- [A plain write by a busy io_uring was refused](bug-a-write-by-a-busy-ring-is-refused.md)
-- [A writer woke after seconds, and raised the kernel's size unseen](bug-a-writer-woke-and-raised-the-size-unseen.md)
-- [`RWF_APPEND` overwrote another node's appends, or left a hole](bug-append-by-flag-overwrote-appends.md)
-- [An append went by the size from before another node's truncate](bug-append-went-by-an-old-size.md)
-- [A caller from outside the node's container is refused what its groups allow](bug-caller-from-outside-has-no-groups.md)
-- [A user could take a dead stand-in disk's port](bug-disk-does-not-prove-itself.md)
-- [A call that had failed with its mount took effect afterwards](bug-failed-call-of-a-dead-node-can-land-late.md)
-- [Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back](bug-fill-waits-for-a-truncate-that-waits-for-it.md)
-- [A killed program's extension reached mappings and `splice` late](bug-killed-extension-is-announced-late.md)
-- [A node that was killed along with its watchdog never ended](bug-killed-node-waited-for-its-own-reply.md)
-- [A node that left uncovered its mount point to running jobs](bug-leaving-uncovers-the-bare-directory.md)
-- [On LIO, a fenced node's write landed after the fence](bug-lio-preempts-without-waiting.md)
-- [A file's new owner was refused a change through an old descriptor](bug-new-owner-cannot-set-an-acl.md)
-- [One mapped file that waited for a silent node stopped the saving of all stores](bug-one-file-stopped-the-saving-of-stores.md)
-- [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bug-one-path-had-two-inodes.md)
-- [A watch went deaf once the kernel had forgotten the directory above it](bug-a-watch-went-deaf-when-its-parent-was-forgotten.md)
-- [The node's own `syncfs` made `umount` say `EBUSY`](bug-own-syncfs-made-umount-fail.md)
-- [Pages stayed behind a busy one while their node was silent](bug-pages-stay-behind-a-busy-one.md)
-- [Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were](bug-reads-gave-zeros-past-the-end.md)
-- [On an array that refuses resets, a failover or a quick remount stopped the farm for 3 minutes](bug-refused-reset-stops-the-farm.md)
-- [A running program was kept from writers on its own node only](bug-running-program-is-guarded-on-one-node.md)
-- [A small `writev` of many segments was not atomic](bug-scattered-write-is-torn.md)
-- [A silent owner froze a directory that it had never seen](bug-silent-owner-freezes-another-directory.md)
-- [A store to a file's last page turned another node's synced write into zeros](bug-stores-zeroed-a-synced-write.md)
-- [`syncfs` returns with nothing durable](bug-syncfs-makes-nothing-durable.md)
-- [The kernel refuses a rename for two files that never existed together](bug-the-kernel-refuses-a-rename-by-two-lookups.md)
-- [A write that was on the wire lands after the fence, if the reservation goes too](bug-write-on-the-wire-outlives-the-fence.md)
-- [link said ENOENT of a file that has a name](bug-link-misses-a-file-that-has-a-name.md)
+- [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
+- [A crash took back space that had been set aside](bugs/a-crash-took-back-space-set-aside.md)
+- [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bugs/a-fill-waited-for-a-size-that-waited-for-it.md)
+- [A hole whose edge could not be written stopped every change of its file](bugs/a-hole-with-a-bad-edge-stops-its-file.md)
+- [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
+- [An open FIFO or directory that another node has removed shows old attributes](bugs/a-removed-fifo-shows-old-attributes.md)
+- [A repair on a full thin disk left a volume that nobody could mount](bugs/a-repair-on-a-full-thin-disk-locked-the-volume.md)
+- [A ring was taken for idle, or not seen, and its read or append was lost](bugs/a-ring-was-not-seen.md)
+- [The close of a direct descriptor of io_uring confirmed nothing](bugs/a-rings-close-confirmed-nothing.md)
+- [A seek on a node that was leaving found an end at 2^62](bugs/a-seek-found-the-hidden-end.md)
+- [A job that got no processor held up a file for every node](bugs/a-starved-job-holds-up-a-file.md)
+- [A thread that runs over a second late undoes what its kernel has been told since](bugs/a-thread-that-runs-late-undoes-news.md)
+- [An ordinary user's mount went by an old mode](bugs/a-users-mount-goes-by-an-old-mode.md)
+- [A walk waited for the silent owner of a directory on its way](bugs/a-walk-waits-for-a-silent-owner.md)
+- [A plain write by a busy io_uring was refused](bugs/a-write-by-a-busy-ring-is-refused.md)
+- [A writer woke after seconds, and raised the kernel's size unseen](bugs/a-writer-woke-and-raised-the-size-unseen.md)
+- [`RWF_APPEND` overwrote another node's appends, or left a hole](bugs/append-by-flag-overwrote-appends.md)
+- [An append went by the size from before another node's truncate](bugs/append-went-by-an-old-size.md)
+- [A caller from outside the node's container is refused what its groups allow](bugs/caller-from-outside-has-no-groups.md)
+- [A user could take a dead stand-in disk's port](bugs/disk-does-not-prove-itself.md)
+- [A call that had failed with its mount took effect afterwards](bugs/failed-call-of-a-dead-node-can-land-late.md)
+- [Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back](bugs/fill-waits-for-a-truncate-that-waits-for-it.md)
+- [A killed program's extension reached mappings and `splice` late](bugs/killed-extension-is-announced-late.md)
+- [A node that was killed along with its watchdog never ended](bugs/killed-node-waited-for-its-own-reply.md)
+- [A node that left uncovered its mount point to running jobs](bugs/leaving-uncovers-the-bare-directory.md)
+- [On LIO, a fenced node's write landed after the fence](bugs/lio-preempts-without-waiting.md)
+- [A file's new owner was refused a change through an old descriptor](bugs/new-owner-cannot-set-an-acl.md)
+- [One mapped file that waited for a silent node stopped the saving of all stores](bugs/one-file-stopped-the-saving-of-stores.md)
+- [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bugs/one-path-had-two-inodes.md)
+- [A watch went deaf once the kernel had forgotten the directory above it](bugs/a-watch-went-deaf-when-its-parent-was-forgotten.md)
+- [The node's own `syncfs` made `umount` say `EBUSY`](bugs/own-syncfs-made-umount-fail.md)
+- [Pages stayed behind a busy one while their node was silent](bugs/pages-stay-behind-a-busy-one.md)
+- [Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were](bugs/reads-gave-zeros-past-the-end.md)
+- [On an array that refuses resets, a failover or a quick remount stopped the farm for 3 minutes](bugs/refused-reset-stops-the-farm.md)
+- [A running program was kept from writers on its own node only](bugs/running-program-is-guarded-on-one-node.md)
+- [A small `writev` of many segments was not atomic](bugs/scattered-write-is-torn.md)
+- [A silent owner froze a directory that it had never seen](bugs/silent-owner-freezes-another-directory.md)
+- [A store to a file's last page turned another node's synced write into zeros](bugs/stores-zeroed-a-synced-write.md)
+- [`syncfs` returns with nothing durable](bugs/syncfs-makes-nothing-durable.md)
+- [The kernel refuses a rename for two files that never existed together](bugs/the-kernel-refuses-a-rename-by-two-lookups.md)
+- [A write that was on the wire lands after the fence, if the reservation goes too](bugs/write-on-the-wire-outlives-the-fence.md)
+- [link said ENOENT of a file that has a name](bugs/link-misses-a-file-that-has-a-name.md)
 
 ### Fixed
 
-- [A 32-bit program's call was taken for another, and its read or append was lost](bug-a-32-bit-call-was-taken-for-another.md)
-- [A burst of writes kept a node's heartbeat from a flaky disk](bug-a-burst-kept-heartbeats-from-a-flaky-disk.md)
-- [A burst of new files outran the reserve on a thin disk](bug-a-burst-outruns-the-reserve.md)
-- [A check found no room to replay](bug-a-check-found-no-room-to-replay.md)
-- [A check went by a mode without its ACL](bug-a-check-went-by-a-mode-without-its-acl.md)
-- [A `chown` gave up telling another node while the disk stalled](bug-a-chown-gave-up-in-a-long-stall.md)
-- [A ring that another thread closed hid an append](bug-a-closed-ring-hid-an-append.md)
-- [A mounted copy of the disk joined the original's nodes](bug-a-copy-of-the-disk-joined-the-original.md)
-- [A crash undid a hole under a later write](bug-a-crash-undid-a-hole-under-a-later-write.md)
-- [Deleting from an idle node did not end `ENOSPC` on a full thin disk](bug-a-deleter-never-knew-that-the-disk-was-full.md)
-- [A directory that was entered during its move kept its old place for good](bug-a-directory-entered-during-its-move-kept-its-old-place.md)
-- [The rename of a directory waited for nodes that had never touched it](bug-a-directory-rename-waits-for-every-node.md)
-- [A directory was found under its old name after the rename had returned](bug-a-directory-was-found-under-its-old-name.md)
-- [A disk that was put back to a snapshot under a live node was destroyed](bug-a-disk-was-put-back-under-a-live-node.md)
-- [A node that waited for a held write of its own recovered nobody](bug-a-draining-guardian-recovered-nobody.md)
-- [A fence missed a write that its victim was draining](bug-a-fence-missed-a-write-that-its-victim-was-draining.md)
-- [A node that knew of its fence did not stop until it had the disk back](bug-a-fenced-node-waited-for-the-disk-to-stop.md)
-- [A fenced node's counters showed under its fencer's address](bug-a-fenced-nodes-counters-moved-to-its-fencer.md)
-- [A file handle from another mount opened another file](bug-a-file-handle-opened-another-file.md)
-- [A node aborted when it could not write its log](bug-a-full-log-aborted-every-node.md)
-- [A thin disk that filled stopped every node](bug-a-full-thin-disk-stopped-every-node.md)
-- [A full volume and one mapped file deadlocked every node](bug-a-full-volume-and-a-mapped-file-deadlocked.md)
-- [A garbled read made a repair say that the volume was mounted](bug-a-garbled-heartbeat-was-taken-for-a-live-node.md)
-- [Hiding a paused node's old ends killed appenders on a healthy one](bug-a-hidden-end-killed-appenders.md)
-- [A job could keep the priority that it was lent](bug-a-job-kept-a-lent-priority.md)
-- [A job stood still in a moved directory, or got ESTALE for its own files](bug-a-job-stood-still-in-a-moved-directory.md)
-- [A killed program's change reached its own kernel late](bug-a-killed-change-reaches-its-own-kernel-late.md)
-- [Other nodes never heard of an extension whose call was killed](bug-a-killed-extension-was-never-announced.md)
-- [A killed job waited behind its node's own walk](bug-a-killed-job-waited-behind-its-nodes-walk.md)
-- [After a killed rename of a directory, calls on its new name said ESTALE](bug-a-killed-rename-made-lookups-say-estale.md)
-- [A lookup that was answered late left a directory in the wrong place](bug-a-late-lookup-undid-a-move.md)
-- [An exchange of two directories returned before both had their paths on another node](bug-an-exchange-returned-before-a-path-was-back.md)
-- [A `mkfs` that was late destroyed a mounted volume](bug-a-late-mkfs-destroyed-a-mounted-volume.md)
-- [A late notification gave a file that had been cut its old size again](bug-a-late-notification-raised-a-size-again.md)
-- [Writes that had returned were lost when a thin disk filled](bug-a-leave-fails-on-a-full-thin-disk.md)
-- [A node that left gave up on a slow disk, and lost a file](bug-a-leave-gave-up-on-a-slow-disk.md)
-- [A ledger that could not be adopted hung a full volume](bug-a-ledger-that-could-not-be-adopted-hung-a-full-volume.md)
-- [A living directory said ENOENT to everything on one node](bug-a-living-directory-said-enoent.md)
-- [A long extended attribute is refused on a volume that has room](bug-a-long-attribute-says-enospc.md)
-- [A lookup overtook a file's new owner on his way into the kernel](bug-a-lookup-overtook-a-new-owner.md)
-- [`tar --sparse` archived zeros for a file that had just been filled through a mapping](bug-a-mapped-file-passed-for-one-hole.md)
-- [A `flock` that only a mapping kept outlived its job](bug-a-mappings-flock-outlived-its-job.md)
-- [In a directory that another node had moved, `..` and getcwd led to the old place](bug-a-moved-working-directory-kept-its-old-place.md)
-- [A new guardian waited all over again for a node whose fence had begun](bug-a-new-guardian-waited-all-over-again.md)
-- [A new volume shut out earlier releases](bug-a-new-volume-shut-out-earlier-releases.md)
-- [A node gave up following a directory whose new parent was moved too](bug-a-node-gave-up-following-a-directory.md)
-- [A node hung as it left, and others with it](bug-a-node-hung-as-it-left.md)
-- [A node that was leaving unmounted its successor](bug-a-node-unmounted-its-successor.md)
-- [A probe found a closed file still locked, on a local file system](bug-a-probe-found-a-closed-file-still-locked.md)
-- [A read showed a write without the store that had come before it](bug-a-read-showed-a-write-without-an-earlier-store.md)
-- [A reader kept the old end of a file that had been shortened](bug-a-reader-kept-the-old-end.md)
-- [A reader's mappings filled its node's memory](bug-a-readers-mappings-filled-the-node.md)
-- [A refused `fallocate` of a small file did not count as finding the disk full](bug-a-refused-fallocate-did-not-count-as-a-full-disk.md)
-- [A rename that was refused twice left its thread a directory without a path](bug-a-refused-rename-left-its-thread-a-private-inode.md)
-- [A refused reset kept a node off a controller that had come back](bug-a-refused-reset-kept-a-node-off-a-controller.md)
-- [A write that a full thin disk refused had overwritten old bytes](bug-a-refused-write-had-overwritten-bytes.md)
-- [A remount found its port taken](bug-a-remount-found-its-port-taken.md)
-- [An open directory that had been removed said `ESTALE`](bug-a-removed-open-directory-said-estale.md)
-- [Renaming a directory to its own name said `ESTALE`](bug-a-rename-to-its-own-name-said-estale.md)
-- [A rename was sent back for a file that an earlier call had looked at](bug-a-rename-was-sent-back-for-an-earlier-calls-file.md)
-- [A repair fenced nodes that had just mounted](bug-a-repair-fenced-nodes-that-had-just-mounted.md)
-- [A repair named only a hundred files](bug-a-repair-named-a-hundred-files.md)
-- [A repair went by the superblock of a former volume](bug-a-repair-went-by-a-former-volumes-superblock.md)
-- [After a restart on a full thin disk, every change hung for good](bug-a-restart-on-a-full-thin-disk-hung.md)
-- [A truncate by io_uring beside an `mmap` hung the file on every node](bug-a-rings-truncate-waited-for-a-mapping.md)
-- [A seed of the simulator did not repeat](bug-a-seed-did-not-repeat.md)
-- [After a short cut from the disk, one file stopped for 30 s on all nodes](bug-a-short-cut-from-the-disk-stops-a-file-for-30-s.md)
-- [A short pool forced a checkpoint, though the volume had room](bug-a-short-pool-forced-a-checkpoint.md)
-- [A node that was dead, paused, cut off or gone served old bytes](bug-a-silent-nodes-pages-stayed.md)
-- [A size was raised under a seek](bug-a-size-was-raised-under-a-seek.md)
-- [A thread that slept in the middle of lowering a size erased a later store](bug-a-sleeping-truncator-erased-a-store.md)
-- [On a slow node `..` led to a moved directory's old parent](bug-a-slow-node-follows-a-moved-directory-late.md)
-- [A low `--unmap-rate` kept a thin disk full after everything was deleted](bug-a-slow-round-of-unmapping-kept-a-disk-full.md)
-- [A small punch said ENOSPC on a full disk](bug-a-small-punch-said-enospc.md)
-- [A stall kept a test from ever finding the root cached](bug-a-stall-kept-a-test-from-ever-finding-the-root-cached.md)
-- [A load driver that had stalled took the others for dead](bug-a-stalled-load-driver-took-the-others-for-dead.md)
-- [A path in standby kept its draining key](bug-a-standby-path-kept-its-draining-key.md)
-- [A `stat` beside an extending truncate showed a size of long ago](bug-a-stat-beside-a-truncate-showed-an-old-size.md)
-- [A `stat` through a moved directory and its child said `ESTALE`](bug-a-stat-through-two-moved-directories-said-estale.md)
-- [A suspicion between two rounds made a volume with room say `ENOSPC`](bug-a-suspicion-between-two-rounds-said-enospc.md)
-- [A test killed a job that was already exiting](bug-a-test-killed-a-job-that-was-already-exiting.md)
-- [A test stopped the owner of the root directory, and waited for it](bug-a-test-stopped-the-owner-of-the-root.md)
-- [A test waited for a node whose mount another namespace held](bug-a-test-waited-for-a-mount-that-a-stranger-held.md)
-- [A truncate left a capability that another node had set](bug-a-truncate-left-a-capability.md)
-- [The write-back of an earlier store undid `utimes`](bug-a-write-back-undid-utimes.md)
-- [A write to a program was not durable for as long as another node was silent](bug-a-write-to-a-program-waited-for-a-silent-node.md)
-- [A write was taken for the rest of a short one, and dropped](bug-a-write-was-taken-for-the-rest-of-a-short-one.md)
-- [A request for an advisory lock waited for a dead node whose fence could not be recorded](bug-advisory-lock-waits-for-an-unrecoverable-node.md)
-- [An append's buffer kept a node from leaving](bug-an-appends-buffer-kept-a-node-from-leaving.md)
-- [The benchmark's audit read a file that another machine was still writing](bug-an-audit-read-a-file-that-was-being-written.md)
-- [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bug-an-ended-program-said-etxtbsy.md)
-- [A read that had long ended was made again, over synced stores](bug-an-ended-read-was-made-again.md)
-- [An interrupted growth hid the only copy of the superblock](bug-an-interrupted-growth-hid-the-only-copy.md)
-- [A sticky bit that another node had cleared still refused `fsetxattr`](bug-an-old-sticky-bit-refused-an-attribute.md)
-- [An open file was judged by its old mode, in a stall](bug-an-open-file-was-judged-by-its-old-mode.md)
-- [An outage made a passing read error count as a lasting one](bug-an-outage-made-a-read-error-last.md)
-- [An unfinished hole could keep its blocks for good](bug-an-unfinished-hole-kept-its-blocks.md)
-- [One ring that could not be read hid a program's others](bug-an-unreadable-ring-hid-the-others.md)
-- [One unwritable sector locked the volume for good](bug-an-unwritable-sector-locked-the-volume.md)
-- [In a rolling upgrade, a `chown` or an `open` waited for an older node for ever](bug-an-upgraded-node-asked-an-older-one-for-ever.md)
-- [Asynchronous direct writes made a node hold gigabytes](bug-async-writes-fill-a-nodes-memory.md)
-- [Calls waited for a silent node that had owned the directory long ago](bug-calls-wait-for-a-former-owner.md)
-- [Calls went by the dentry of a directory that another node had removed](bug-calls-went-by-a-removed-directorys-dentry.md)
-- [A change waited for a dead owner that could not be recovered](bug-change-waits-for-an-unrecoverable-owner.md)
-- [Overwrites or a large `rm` hung a node for good on a full thin disk](bug-commits-spent-the-reserve-of-a-full-thin-disk.md)
-- [A crash could leave a hole half punched](bug-crash-leaves-a-punch-half-done.md)
-- [A create and a write waited for each other](bug-create-and-write-deadlocked.md)
-- [open(O_CREAT) said ENOENT in a directory that exists](bug-create-said-enoent.md)
-- [Ctrl-C of `allmend up` left a node that was mounted by hand without its disk](bug-ctrl-c-left-a-node-without-its-disk.md)
-- [A cut between two other nodes held up `unlink` in a node's own directory](bug-cut-between-others-holds-up-own-files.md)
-- [A failed asynchronous write cut off another node's appends](bug-failed-aio-truncated-appends.md)
-- [A fenced node overwrote synced data when the array gave it its key back](bug-fenced-node-writes-with-its-old-key.md)
-- [A `flock` outlived its last close](bug-flock-outlived-its-close.md)
-- [`fsck` took a snapshot for mounted](bug-fsck-took-a-snapshot-for-mounted.md)
-- [After a blackout with a full table of registrations, nothing could mount](bug-full-table-of-registrations-locks-everybody-out.md)
-- [A garbled read made a sound volume count as damaged](bug-garbled-read-counts-as-damage.md)
-- [`allmend grow` fenced nodes that had been given longer](bug-grow-fenced-paused-nodes.md)
-- [An interrupted repair did not say what it had removed](bug-interrupted-repair-hides-loss.md)
-- [Space set aside past a file's size could not always be written](bug-keep-size-space-says-enospc.md)
-- [The kernel allowed some calls without asking the node](bug-kernel-allows-without-asking.md)
-- [A killed call took effect after its process had been reaped](bug-killed-call-took-effect-late.md)
-- [A killed caller waited for a silent owner](bug-killed-caller-waits-for-a-silent-owner.md)
-- [A killed `chmod` of a directory stopped its node](bug-killed-chmod-stopped-its-node.md)
-- [A killed job's `flock` stayed for as long as its call ran on](bug-killed-jobs-flock-stayed.md)
-- [A killed writer hung behind a read-ahead while the disk was away](bug-killed-writer-hangs-behind-a-read-ahead.md)
-- [A node that lost its last registration stopped, and said that it had been fenced](bug-last-registration-is-taken-for-a-fence.md)
-- [Files that are opened just as they lose their names stop all deleting on a node](bug-late-opens-stop-deleting.md)
-- [A node does not leave while a job follows a log by `sendfile`](bug-leaving-hangs-beside-a-followed-log.md)
-- [A node that left lost stores to mappings, and exited with 0](bug-leaving-lost-stores.md)
-- [A wait for `flock` or `fcntl` starved](bug-lock-waiter-starves.md)
-- [A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended](bug-long-append-by-flag-overwrote-itself.md)
-- [After a repair that lost a commit, a file showed another's bytes](bug-lost-commit-shows-another-files-bytes.md)
-- [Many links, or names chosen to collide, stalled a node until it was fenced](bug-many-links-stall-a-node.md)
-- [Without a superblock, `mkfs --force` missed a mounted node, and took a stranger for one](bug-mkfs-misjudged-a-volume-without-a-superblock.md)
-- [`mkfs` accepted a disk that cannot preempt](bug-mkfs-takes-disk-that-cannot-preempt.md)
-- [A new guardian fenced a node that would have answered](bug-new-guardian-fences-without-asking.md)
-- [A node that was short of a path wrote under a repair, and onto a new volume](bug-node-registers-again-under-a-repair.md)
-- [A node that lost both controllers held its locks for 90 s](bug-node-without-a-disk-holds-locks-for-90-s.md)
-- [`nosuid` was ignored beside `allow-suid`](bug-nosuid-was-ignored-beside-allow-suid.md)
-- [`sendfile` finds a file's old end after its node has left](bug-old-end-shows-after-a-leave.md)
-- [One bad group header or ledger head failed all new data, or hung a node](bug-one-bad-group-header-fails-or-hangs-a-node.md)
-- [In a failover, one node's reset led to a storm of them](bug-one-reset-led-to-a-storm-of-them.md)
-- [One slow write stopped the refilling of a node's pool](bug-one-slow-write-stops-the-refilling-of-a-pool.md)
-- [One `truncate` cut a file, and then the file that replaced it](bug-one-truncate-cut-two-files.md)
-- [One user's deleted files gave everybody `ENOSPC`](bug-one-users-deleted-files-give-all-enospc.md)
-- [A save in a node's own directory waited for seconds](bug-own-saves-wait-for-seconds.md)
-- [A slow node showed old bytes through a mapping, after another node's write had returned](bug-page-is-filled-without-a-lease.md)
-- [A preemption could return while its victim still had a key](bug-preemption-returns-before-the-key-is-gone.md)
-- [`fs.protected_symlinks`, `_regular` and `_fifos` do nothing](bug-protected-symlinks-do-nothing.md)
-- [Punches in two mapped files stopped both for 10 s](bug-punches-in-two-mapped-files-stopped-both.md)
-- [Before Linux 6.16, a queued page overwrote another node's write](bug-queued-page-overwrote-a-write.md)
-- [A second of read errors on the table of bad sectors stopped every node](bug-read-error-on-bad-sector-table-stops-all.md)
-- [A `read` straight into a shared mapping was lost](bug-read-into-a-mapping-was-lost.md)
-- [Calls that are refused do harm](bug-refused-calls-do-harm.md)
-- [Removals and renames of directories said ESTALE or EBUSY](bug-removals-and-renames-said-estale-or-ebusy.md)
-- [A removed directory says ESTALE to a caller outside the node's container](bug-removed-directory-is-stale-outside-the-container.md)
-- [An unlinked FIFO, an O_PATH descriptor and a removed directory said ESTALE](bug-removed-files-that-were-in-use-said-estale.md)
-- [A repair removed sound files that it could not read for a moment](bug-repair-discards-unreadable-files.md)
-- [A repair freed the sound files of a group whose header and bitmap were zeroed](bug-repair-frees-files-of-zeroed-group.md)
-- [A failover that held a node several times got it fenced](bug-repeated-holds-are-taken-for-lag.md)
-- [One held write of a dead node froze the healthy nodes one after another](bug-reset-stops-the-heartbeats.md)
-- [A user reads what is not his, in ways that the node is not asked about](bug-rights-go-unchecked.md)
-- [`rm` said `ENOSPC` while a node that had only read the files was paused](bug-rm-said-enospc-beside-a-paused-reader.md)
-- [rmdir said ENOSPC on an empty volume](bug-rmdir-said-enospc.md)
-- [Root of a user namespace had the wrong rights](bug-root-of-a-container-had-the-wrong-rights.md)
-- [A cut that widened during a survey cost the larger side](bug-second-cut-costs-the-larger-side-a-node.md)
-- [A second repair threw away a journal that it merely could not read](bug-second-repair-discards-an-unreadable-journal.md)
-- [A second SIGTERM left the bare directory](bug-second-sigterm-left-the-bare-directory.md)
-- [`sendfile` starved on a file to which other nodes kept appending](bug-sendfile-starves-beside-appenders.md)
-- [The first `scripts/test` on a machine removed `qemu-img`](bug-setup-removes-qemu-img.md)
-- [One `setxattr` made a node panic](bug-setxattr-panics-a-node.md)
-- [A file's size stayed short after the node that extended it had died](bug-size-stayed-short-after-a-death.md)
-- [A command that took over 30 s was aborted and sent again for ever](bug-slow-command-is-resent-for-ever.md)
-- [On a disk that took 0.6 s, no node answered any call](bug-slow-disk-answers-no-call.md)
-- [A slow node kept its locks for ever, and on a slow disk a suspect was never cleared](bug-slow-node-keeps-its-locks.md)
-- [A repair put other users' files into a `lost+found` that a user had made](bug-squatted-lost-found.md)
-- [stat showed mode 0 and owner root](bug-stat-showed-mode-0.md)
-- [The nodes that tests had stopped all died at one instant](bug-stopped-test-nodes-died-together.md)
-- [Stores that found the volume full were lost quietly](bug-stores-on-a-full-volume-were-lost-quietly.md)
-- [Stores to a mapping were not durable within a second](bug-stores-were-not-durable-within-a-second.md)
-- [A disk that stalled for 2.2 s in every 4 prevented all recovery](bug-stuttering-disk-prevents-recovery.md)
-- [Moves of directories starved when all nodes tangled the same few](bug-tangled-moves-starve.md)
-- [The load driver's tests ended before their scenes had begun](bug-the-load-drivers-tests-ran-out-of-time.md)
-- [The simulator's search for an order gives up on a history that seems right](bug-the-search-gives-up-on-a-right-history.md)
-- [The simulated kernel failed about one seed in 4,000](bug-the-simulated-kernel-still-fails-some-seeds.md)
-- [The simulator blamed a fenced node for `EIO`](bug-the-simulator-blamed-a-fenced-node-for-eio.md)
-- [The simulator logged in while both controllers were away](bug-the-simulator-logged-in-during-a-failover.md)
-- [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bug-tools-take-a-mounted-volume.md)
-- [A short torture failed by chance, with nothing broken](bug-torture-ended-before-its-checks-had-run.md)
-- [Torture took the walk of a deep path as one step](bug-torture-took-a-walk-as-one-step.md)
-- [A journal that could not be replayed held calls for ever](bug-unreadable-journal-holds-calls-for-ever.md)
-- [One unreadable coordinating sector stopped every mount, recovery or repair](bug-unreadable-sector-stops-mounts-and-repair.md)
-- [No node could mount while the disk could not read sector 0](bug-unreadable-superblock-stops-mounts.md)
-- [`up` formats a volume whose first 4 MiB are zeroed, if it enlarges the disk](bug-up-formats-a-volume-whose-start-is-wiped.md)
-- [`up` formatted a damaged volume](bug-up-formatted-a-damaged-volume.md)
-- [`up` hid that it killed nodes](bug-up-hid-that-it-killed-nodes.md)
-- [`up` ends with status 0 though a node has died while leaving](bug-up-hides-a-node-that-fails-while-leaving.md)
-- [A mapped file stood still for 10 to 45 s while two nodes truncated it](bug-write-back-was-taken-for-its-senders-next-call.md)
-- [One node with a wrong MTU got every healthy node fenced](bug-wrong-mtu-gets-healthy-nodes-fenced.md)
+- [A 32-bit program's call was taken for another, and its read or append was lost](bugs/a-32-bit-call-was-taken-for-another.md)
+- [A burst of writes kept a node's heartbeat from a flaky disk](bugs/a-burst-kept-heartbeats-from-a-flaky-disk.md)
+- [A burst of new files outran the reserve on a thin disk](bugs/a-burst-outruns-the-reserve.md)
+- [A check found no room to replay](bugs/a-check-found-no-room-to-replay.md)
+- [A check went by a mode without its ACL](bugs/a-check-went-by-a-mode-without-its-acl.md)
+- [A `chown` gave up telling another node while the disk stalled](bugs/a-chown-gave-up-in-a-long-stall.md)
+- [A ring that another thread closed hid an append](bugs/a-closed-ring-hid-an-append.md)
+- [A mounted copy of the disk joined the original's nodes](bugs/a-copy-of-the-disk-joined-the-original.md)
+- [A crash undid a hole under a later write](bugs/a-crash-undid-a-hole-under-a-later-write.md)
+- [Deleting from an idle node did not end `ENOSPC` on a full thin disk](bugs/a-deleter-never-knew-that-the-disk-was-full.md)
+- [A directory that was entered during its move kept its old place for good](bugs/a-directory-entered-during-its-move-kept-its-old-place.md)
+- [The rename of a directory waited for nodes that had never touched it](bugs/a-directory-rename-waits-for-every-node.md)
+- [A directory was found under its old name after the rename had returned](bugs/a-directory-was-found-under-its-old-name.md)
+- [A disk that was put back to a snapshot under a live node was destroyed](bugs/a-disk-was-put-back-under-a-live-node.md)
+- [A node that waited for a held write of its own recovered nobody](bugs/a-draining-guardian-recovered-nobody.md)
+- [A fence missed a write that its victim was draining](bugs/a-fence-missed-a-write-that-its-victim-was-draining.md)
+- [A node that knew of its fence did not stop until it had the disk back](bugs/a-fenced-node-waited-for-the-disk-to-stop.md)
+- [A fenced node's counters showed under its fencer's address](bugs/a-fenced-nodes-counters-moved-to-its-fencer.md)
+- [A file handle from another mount opened another file](bugs/a-file-handle-opened-another-file.md)
+- [A node aborted when it could not write its log](bugs/a-full-log-aborted-every-node.md)
+- [A thin disk that filled stopped every node](bugs/a-full-thin-disk-stopped-every-node.md)
+- [A full volume and one mapped file deadlocked every node](bugs/a-full-volume-and-a-mapped-file-deadlocked.md)
+- [A garbled read made a repair say that the volume was mounted](bugs/a-garbled-heartbeat-was-taken-for-a-live-node.md)
+- [Hiding a paused node's old ends killed appenders on a healthy one](bugs/a-hidden-end-killed-appenders.md)
+- [A job could keep the priority that it was lent](bugs/a-job-kept-a-lent-priority.md)
+- [A job stood still in a moved directory, or got ESTALE for its own files](bugs/a-job-stood-still-in-a-moved-directory.md)
+- [A killed program's change reached its own kernel late](bugs/a-killed-change-reaches-its-own-kernel-late.md)
+- [Other nodes never heard of an extension whose call was killed](bugs/a-killed-extension-was-never-announced.md)
+- [A killed job waited behind its node's own walk](bugs/a-killed-job-waited-behind-its-nodes-walk.md)
+- [After a killed rename of a directory, calls on its new name said ESTALE](bugs/a-killed-rename-made-lookups-say-estale.md)
+- [A lookup that was answered late left a directory in the wrong place](bugs/a-late-lookup-undid-a-move.md)
+- [An exchange of two directories returned before both had their paths on another node](bugs/an-exchange-returned-before-a-path-was-back.md)
+- [A `mkfs` that was late destroyed a mounted volume](bugs/a-late-mkfs-destroyed-a-mounted-volume.md)
+- [A late notification gave a file that had been cut its old size again](bugs/a-late-notification-raised-a-size-again.md)
+- [Writes that had returned were lost when a thin disk filled](bugs/a-leave-fails-on-a-full-thin-disk.md)
+- [A node that left gave up on a slow disk, and lost a file](bugs/a-leave-gave-up-on-a-slow-disk.md)
+- [A ledger that could not be adopted hung a full volume](bugs/a-ledger-that-could-not-be-adopted-hung-a-full-volume.md)
+- [A living directory said ENOENT to everything on one node](bugs/a-living-directory-said-enoent.md)
+- [A long extended attribute is refused on a volume that has room](bugs/a-long-attribute-says-enospc.md)
+- [A lookup overtook a file's new owner on his way into the kernel](bugs/a-lookup-overtook-a-new-owner.md)
+- [`tar --sparse` archived zeros for a file that had just been filled through a mapping](bugs/a-mapped-file-passed-for-one-hole.md)
+- [A `flock` that only a mapping kept outlived its job](bugs/a-mappings-flock-outlived-its-job.md)
+- [In a directory that another node had moved, `..` and getcwd led to the old place](bugs/a-moved-working-directory-kept-its-old-place.md)
+- [A new guardian waited all over again for a node whose fence had begun](bugs/a-new-guardian-waited-all-over-again.md)
+- [A new volume shut out earlier releases](bugs/a-new-volume-shut-out-earlier-releases.md)
+- [A node gave up following a directory whose new parent was moved too](bugs/a-node-gave-up-following-a-directory.md)
+- [A node hung as it left, and others with it](bugs/a-node-hung-as-it-left.md)
+- [A node that was leaving unmounted its successor](bugs/a-node-unmounted-its-successor.md)
+- [A probe found a closed file still locked, on a local file system](bugs/a-probe-found-a-closed-file-still-locked.md)
+- [A read showed a write without the store that had come before it](bugs/a-read-showed-a-write-without-an-earlier-store.md)
+- [A reader kept the old end of a file that had been shortened](bugs/a-reader-kept-the-old-end.md)
+- [A reader's mappings filled its node's memory](bugs/a-readers-mappings-filled-the-node.md)
+- [A refused `fallocate` of a small file did not count as finding the disk full](bugs/a-refused-fallocate-did-not-count-as-a-full-disk.md)
+- [A rename that was refused twice left its thread a directory without a path](bugs/a-refused-rename-left-its-thread-a-private-inode.md)
+- [A refused reset kept a node off a controller that had come back](bugs/a-refused-reset-kept-a-node-off-a-controller.md)
+- [A write that a full thin disk refused had overwritten old bytes](bugs/a-refused-write-had-overwritten-bytes.md)
+- [A remount found its port taken](bugs/a-remount-found-its-port-taken.md)
+- [An open directory that had been removed said `ESTALE`](bugs/a-removed-open-directory-said-estale.md)
+- [Renaming a directory to its own name said `ESTALE`](bugs/a-rename-to-its-own-name-said-estale.md)
+- [A rename was sent back for a file that an earlier call had looked at](bugs/a-rename-was-sent-back-for-an-earlier-calls-file.md)
+- [A repair fenced nodes that had just mounted](bugs/a-repair-fenced-nodes-that-had-just-mounted.md)
+- [A repair named only a hundred files](bugs/a-repair-named-a-hundred-files.md)
+- [A repair went by the superblock of a former volume](bugs/a-repair-went-by-a-former-volumes-superblock.md)
+- [After a restart on a full thin disk, every change hung for good](bugs/a-restart-on-a-full-thin-disk-hung.md)
+- [A truncate by io_uring beside an `mmap` hung the file on every node](bugs/a-rings-truncate-waited-for-a-mapping.md)
+- [A seed of the simulator did not repeat](bugs/a-seed-did-not-repeat.md)
+- [After a short cut from the disk, one file stopped for 30 s on all nodes](bugs/a-short-cut-from-the-disk-stops-a-file-for-30-s.md)
+- [A short pool forced a checkpoint, though the volume had room](bugs/a-short-pool-forced-a-checkpoint.md)
+- [A node that was dead, paused, cut off or gone served old bytes](bugs/a-silent-nodes-pages-stayed.md)
+- [A size was raised under a seek](bugs/a-size-was-raised-under-a-seek.md)
+- [A thread that slept in the middle of lowering a size erased a later store](bugs/a-sleeping-truncator-erased-a-store.md)
+- [On a slow node `..` led to a moved directory's old parent](bugs/a-slow-node-follows-a-moved-directory-late.md)
+- [A low `--unmap-rate` kept a thin disk full after everything was deleted](bugs/a-slow-round-of-unmapping-kept-a-disk-full.md)
+- [A small punch said ENOSPC on a full disk](bugs/a-small-punch-said-enospc.md)
+- [A stall kept a test from ever finding the root cached](bugs/a-stall-kept-a-test-from-ever-finding-the-root-cached.md)
+- [A load driver that had stalled took the others for dead](bugs/a-stalled-load-driver-took-the-others-for-dead.md)
+- [A path in standby kept its draining key](bugs/a-standby-path-kept-its-draining-key.md)
+- [A `stat` beside an extending truncate showed a size of long ago](bugs/a-stat-beside-a-truncate-showed-an-old-size.md)
+- [A `stat` through a moved directory and its child said `ESTALE`](bugs/a-stat-through-two-moved-directories-said-estale.md)
+- [A suspicion between two rounds made a volume with room say `ENOSPC`](bugs/a-suspicion-between-two-rounds-said-enospc.md)
+- [A test killed a job that was already exiting](bugs/a-test-killed-a-job-that-was-already-exiting.md)
+- [A test stopped the owner of the root directory, and waited for it](bugs/a-test-stopped-the-owner-of-the-root.md)
+- [A test waited for a node whose mount another namespace held](bugs/a-test-waited-for-a-mount-that-a-stranger-held.md)
+- [A truncate left a capability that another node had set](bugs/a-truncate-left-a-capability.md)
+- [The write-back of an earlier store undid `utimes`](bugs/a-write-back-undid-utimes.md)
+- [A write to a program was not durable for as long as another node was silent](bugs/a-write-to-a-program-waited-for-a-silent-node.md)
+- [A write was taken for the rest of a short one, and dropped](bugs/a-write-was-taken-for-the-rest-of-a-short-one.md)
+- [A request for an advisory lock waited for a dead node whose fence could not be recorded](bugs/advisory-lock-waits-for-an-unrecoverable-node.md)
+- [An append's buffer kept a node from leaving](bugs/an-appends-buffer-kept-a-node-from-leaving.md)
+- [The benchmark's audit read a file that another machine was still writing](bugs/an-audit-read-a-file-that-was-being-written.md)
+- [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bugs/an-ended-program-said-etxtbsy.md)
+- [A read that had long ended was made again, over synced stores](bugs/an-ended-read-was-made-again.md)
+- [An interrupted growth hid the only copy of the superblock](bugs/an-interrupted-growth-hid-the-only-copy.md)
+- [A sticky bit that another node had cleared still refused `fsetxattr`](bugs/an-old-sticky-bit-refused-an-attribute.md)
+- [An open file was judged by its old mode, in a stall](bugs/an-open-file-was-judged-by-its-old-mode.md)
+- [An outage made a passing read error count as a lasting one](bugs/an-outage-made-a-read-error-last.md)
+- [An unfinished hole could keep its blocks for good](bugs/an-unfinished-hole-kept-its-blocks.md)
+- [One ring that could not be read hid a program's others](bugs/an-unreadable-ring-hid-the-others.md)
+- [One unwritable sector locked the volume for good](bugs/an-unwritable-sector-locked-the-volume.md)
+- [In a rolling upgrade, a `chown` or an `open` waited for an older node for ever](bugs/an-upgraded-node-asked-an-older-one-for-ever.md)
+- [Asynchronous direct writes made a node hold gigabytes](bugs/async-writes-fill-a-nodes-memory.md)
+- [Calls waited for a silent node that had owned the directory long ago](bugs/calls-wait-for-a-former-owner.md)
+- [Calls went by the dentry of a directory that another node had removed](bugs/calls-went-by-a-removed-directorys-dentry.md)
+- [A change waited for a dead owner that could not be recovered](bugs/change-waits-for-an-unrecoverable-owner.md)
+- [Overwrites or a large `rm` hung a node for good on a full thin disk](bugs/commits-spent-the-reserve-of-a-full-thin-disk.md)
+- [A crash could leave a hole half punched](bugs/crash-leaves-a-punch-half-done.md)
+- [A create and a write waited for each other](bugs/create-and-write-deadlocked.md)
+- [open(O_CREAT) said ENOENT in a directory that exists](bugs/create-said-enoent.md)
+- [Ctrl-C of `allmend up` left a node that was mounted by hand without its disk](bugs/ctrl-c-left-a-node-without-its-disk.md)
+- [A cut between two other nodes held up `unlink` in a node's own directory](bugs/cut-between-others-holds-up-own-files.md)
+- [A failed asynchronous write cut off another node's appends](bugs/failed-aio-truncated-appends.md)
+- [A fenced node overwrote synced data when the array gave it its key back](bugs/fenced-node-writes-with-its-old-key.md)
+- [A `flock` outlived its last close](bugs/flock-outlived-its-close.md)
+- [`fsck` took a snapshot for mounted](bugs/fsck-took-a-snapshot-for-mounted.md)
+- [After a blackout with a full table of registrations, nothing could mount](bugs/full-table-of-registrations-locks-everybody-out.md)
+- [A garbled read made a sound volume count as damaged](bugs/garbled-read-counts-as-damage.md)
+- [`allmend grow` fenced nodes that had been given longer](bugs/grow-fenced-paused-nodes.md)
+- [An interrupted repair did not say what it had removed](bugs/interrupted-repair-hides-loss.md)
+- [Space set aside past a file's size could not always be written](bugs/keep-size-space-says-enospc.md)
+- [The kernel allowed some calls without asking the node](bugs/kernel-allows-without-asking.md)
+- [A killed call took effect after its process had been reaped](bugs/killed-call-took-effect-late.md)
+- [A killed caller waited for a silent owner](bugs/killed-caller-waits-for-a-silent-owner.md)
+- [A killed `chmod` of a directory stopped its node](bugs/killed-chmod-stopped-its-node.md)
+- [A killed job's `flock` stayed for as long as its call ran on](bugs/killed-jobs-flock-stayed.md)
+- [A killed writer hung behind a read-ahead while the disk was away](bugs/killed-writer-hangs-behind-a-read-ahead.md)
+- [A node that lost its last registration stopped, and said that it had been fenced](bugs/last-registration-is-taken-for-a-fence.md)
+- [Files that are opened just as they lose their names stop all deleting on a node](bugs/late-opens-stop-deleting.md)
+- [A node does not leave while a job follows a log by `sendfile`](bugs/leaving-hangs-beside-a-followed-log.md)
+- [A node that left lost stores to mappings, and exited with 0](bugs/leaving-lost-stores.md)
+- [A wait for `flock` or `fcntl` starved](bugs/lock-waiter-starves.md)
+- [A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended](bugs/long-append-by-flag-overwrote-itself.md)
+- [After a repair that lost a commit, a file showed another's bytes](bugs/lost-commit-shows-another-files-bytes.md)
+- [Many links, or names chosen to collide, stalled a node until it was fenced](bugs/many-links-stall-a-node.md)
+- [Without a superblock, `mkfs --force` missed a mounted node, and took a stranger for one](bugs/mkfs-misjudged-a-volume-without-a-superblock.md)
+- [`mkfs` accepted a disk that cannot preempt](bugs/mkfs-takes-disk-that-cannot-preempt.md)
+- [A new guardian fenced a node that would have answered](bugs/new-guardian-fences-without-asking.md)
+- [A node that was short of a path wrote under a repair, and onto a new volume](bugs/node-registers-again-under-a-repair.md)
+- [A node that lost both controllers held its locks for 90 s](bugs/node-without-a-disk-holds-locks-for-90-s.md)
+- [`nosuid` was ignored beside `allow-suid`](bugs/nosuid-was-ignored-beside-allow-suid.md)
+- [`sendfile` finds a file's old end after its node has left](bugs/old-end-shows-after-a-leave.md)
+- [One bad group header or ledger head failed all new data, or hung a node](bugs/one-bad-group-header-fails-or-hangs-a-node.md)
+- [In a failover, one node's reset led to a storm of them](bugs/one-reset-led-to-a-storm-of-them.md)
+- [One slow write stopped the refilling of a node's pool](bugs/one-slow-write-stops-the-refilling-of-a-pool.md)
+- [One `truncate` cut a file, and then the file that replaced it](bugs/one-truncate-cut-two-files.md)
+- [One user's deleted files gave everybody `ENOSPC`](bugs/one-users-deleted-files-give-all-enospc.md)
+- [A save in a node's own directory waited for seconds](bugs/own-saves-wait-for-seconds.md)
+- [A slow node showed old bytes through a mapping, after another node's write had returned](bugs/page-is-filled-without-a-lease.md)
+- [A preemption could return while its victim still had a key](bugs/preemption-returns-before-the-key-is-gone.md)
+- [`fs.protected_symlinks`, `_regular` and `_fifos` do nothing](bugs/protected-symlinks-do-nothing.md)
+- [Punches in two mapped files stopped both for 10 s](bugs/punches-in-two-mapped-files-stopped-both.md)
+- [Before Linux 6.16, a queued page overwrote another node's write](bugs/queued-page-overwrote-a-write.md)
+- [A second of read errors on the table of bad sectors stopped every node](bugs/read-error-on-bad-sector-table-stops-all.md)
+- [A `read` straight into a shared mapping was lost](bugs/read-into-a-mapping-was-lost.md)
+- [Calls that are refused do harm](bugs/refused-calls-do-harm.md)
+- [Removals and renames of directories said ESTALE or EBUSY](bugs/removals-and-renames-said-estale-or-ebusy.md)
+- [A removed directory says ESTALE to a caller outside the node's container](bugs/removed-directory-is-stale-outside-the-container.md)
+- [An unlinked FIFO, an O_PATH descriptor and a removed directory said ESTALE](bugs/removed-files-that-were-in-use-said-estale.md)
+- [A repair removed sound files that it could not read for a moment](bugs/repair-discards-unreadable-files.md)
+- [A repair freed the sound files of a group whose header and bitmap were zeroed](bugs/repair-frees-files-of-zeroed-group.md)
+- [A failover that held a node several times got it fenced](bugs/repeated-holds-are-taken-for-lag.md)
+- [One held write of a dead node froze the healthy nodes one after another](bugs/reset-stops-the-heartbeats.md)
+- [A user reads what is not his, in ways that the node is not asked about](bugs/rights-go-unchecked.md)
+- [`rm` said `ENOSPC` while a node that had only read the files was paused](bugs/rm-said-enospc-beside-a-paused-reader.md)
+- [rmdir said ENOSPC on an empty volume](bugs/rmdir-said-enospc.md)
+- [Root of a user namespace had the wrong rights](bugs/root-of-a-container-had-the-wrong-rights.md)
+- [A cut that widened during a survey cost the larger side](bugs/second-cut-costs-the-larger-side-a-node.md)
+- [A second repair threw away a journal that it merely could not read](bugs/second-repair-discards-an-unreadable-journal.md)
+- [A second SIGTERM left the bare directory](bugs/second-sigterm-left-the-bare-directory.md)
+- [`sendfile` starved on a file to which other nodes kept appending](bugs/sendfile-starves-beside-appenders.md)
+- [The first `scripts/test` on a machine removed `qemu-img`](bugs/setup-removes-qemu-img.md)
+- [One `setxattr` made a node panic](bugs/setxattr-panics-a-node.md)
+- [A file's size stayed short after the node that extended it had died](bugs/size-stayed-short-after-a-death.md)
+- [A command that took over 30 s was aborted and sent again for ever](bugs/slow-command-is-resent-for-ever.md)
+- [On a disk that took 0.6 s, no node answered any call](bugs/slow-disk-answers-no-call.md)
+- [A slow node kept its locks for ever, and on a slow disk a suspect was never cleared](bugs/slow-node-keeps-its-locks.md)
+- [A repair put other users' files into a `lost+found` that a user had made](bugs/squatted-lost-found.md)
+- [stat showed mode 0 and owner root](bugs/stat-showed-mode-0.md)
+- [The nodes that tests had stopped all died at one instant](bugs/stopped-test-nodes-died-together.md)
+- [Stores that found the volume full were lost quietly](bugs/stores-on-a-full-volume-were-lost-quietly.md)
+- [Stores to a mapping were not durable within a second](bugs/stores-were-not-durable-within-a-second.md)
+- [A disk that stalled for 2.2 s in every 4 prevented all recovery](bugs/stuttering-disk-prevents-recovery.md)
+- [Moves of directories starved when all nodes tangled the same few](bugs/tangled-moves-starve.md)
+- [The load driver's tests ended before their scenes had begun](bugs/the-load-drivers-tests-ran-out-of-time.md)
+- [The simulator's search for an order gives up on a history that seems right](bugs/the-search-gives-up-on-a-right-history.md)
+- [The simulated kernel failed about one seed in 4,000](bugs/the-simulated-kernel-still-fails-some-seeds.md)
+- [The simulator blamed a fenced node for `EIO`](bugs/the-simulator-blamed-a-fenced-node-for-eio.md)
+- [The simulator logged in while both controllers were away](bugs/the-simulator-logged-in-during-a-failover.md)
+- [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bugs/tools-take-a-mounted-volume.md)
+- [A short torture failed by chance, with nothing broken](bugs/torture-ended-before-its-checks-had-run.md)
+- [Torture took the walk of a deep path as one step](bugs/torture-took-a-walk-as-one-step.md)
+- [A journal that could not be replayed held calls for ever](bugs/unreadable-journal-holds-calls-for-ever.md)
+- [One unreadable coordinating sector stopped every mount, recovery or repair](bugs/unreadable-sector-stops-mounts-and-repair.md)
+- [No node could mount while the disk could not read sector 0](bugs/unreadable-superblock-stops-mounts.md)
+- [`up` formats a volume whose first 4 MiB are zeroed, if it enlarges the disk](bugs/up-formats-a-volume-whose-start-is-wiped.md)
+- [`up` formatted a damaged volume](bugs/up-formatted-a-damaged-volume.md)
+- [`up` hid that it killed nodes](bugs/up-hid-that-it-killed-nodes.md)
+- [`up` ends with status 0 though a node has died while leaving](bugs/up-hides-a-node-that-fails-while-leaving.md)
+- [A mapped file stood still for 10 to 45 s while two nodes truncated it](bugs/write-back-was-taken-for-its-senders-next-call.md)
+- [One node with a wrong MTU got every healthy node fenced](bugs/wrong-mtu-gets-healthy-nodes-fenced.md)

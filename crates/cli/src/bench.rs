@@ -43,7 +43,7 @@ pub struct Args {
     /// First read, on every node, what ten minutes of work would have left in its caches.
     // It gains the steady state: 107,000 to 118,000 operations a second on `ab92d23`, against 70,000 to 86,000 from
     // cold. Off, since it lengthens the run and hides cold misses. Turn it on to predict a night's work. See
-    // `journal/bench-realism.md`.
+    // `journal/decisions/bench-realism.md`.
     #[arg(long)]
     warm: bool,
     /// Keep every core busy, as renderers do.
@@ -54,7 +54,7 @@ pub struct Args {
     /// With --rate, run a fixed number of jobs that each wait for their calls, and report the job time lost.
     // It shows what a stall costs real jobs: with two nodes stopped, the worst second had 3,300 to 4,500
     // operations, against 37,300 without it. Off, since nobody is then left to show that untouched files are
-    // served. Turn it on to price a fault. See `journal/bench-realism.md`.
+    // served. Turn it on to price a fault. See `journal/decisions/bench-realism.md`.
     #[arg(long, requires = "rate")]
     sequential: bool,
     /// Jobs at once on each node, flat out or with --sequential. [default: by workload, mostly 4]
@@ -63,7 +63,7 @@ pub struct Args {
     /// Make every call as the caller. Otherwise root runs jobs as ordinary users, who do not own the assets.
     // It gains a run without other users. Off, since root's calls flatter: 2.75 FUSE requests an operation on
     // `ab92d23`, against 3.9. Turn it on for a file system that admits only one user. See
-    // `journal/bench-realism.md`.
+    // `journal/decisions/bench-realism.md`.
     #[arg(long)]
     one_user: bool,
     /// Multiplies the numbers of jobs and files, and the size of stream's frames.

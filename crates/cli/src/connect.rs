@@ -17,20 +17,20 @@ pub struct DiskArgs {
     pub url: Url,
     /// A file with the disk's CHAP secret, as USER:SECRET.
     // It keeps users who can reach the disk from reading it or fencing nodes; its cost was not measured. Off, since
-    // the secret must be set on the array too. Turn it on for every SAN. See `journal/who-may-log-in.md`.
+    // the secret must be set on the array too. Turn it on for every SAN. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE", env = "ALLMEND_CHAP_FILE")]
     chap_file: Option<PathBuf>,
     /// The name that the disk's access list knows this machine by. By default each session makes up its
     /// own, which Linux's LIO needs if it is to fence.
     // It gets through an array's access list; there is nothing to measure. Off, since a name that two sessions
     // share defeats the fence on LIO. Turn it on only if the array admits no other names. See
-    // `journal/disk-fence.md`.
+    // `journal/decisions/disk-fence.md`.
     #[arg(long, value_name = "IQN", env = "ALLMEND_INITIATOR_NAME")]
     initiator_name: Option<String>,
     /// Do not have the connections to the disk checked by CRC32C.
     // It would save the 5% of a mount's thread that a profile found in digests; the gain in throughput was not
     // measured. Off, since file data has no other checksum than TCP's. Turn it on only if that thread is the limit,
-    // and the link has a strong check of its own. See `journal/multipath.md`.
+    // and the link has a strong check of its own. See `journal/decisions/multipath.md`.
     #[arg(long, env = "ALLMEND_NO_DIGESTS")]
     no_digests: bool,
     /// The longest that the disk takes to finish or abort a command, even in a failover. It is needed only if

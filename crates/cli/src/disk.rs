@@ -68,7 +68,7 @@ enum Action {
         state: ControllerState,
         /// Also have it forget the registrations that were made through it.
         // It tests that nodes register again safely; nothing was measured. Off, since a sound array keeps them.
-        // Turn it on to test a failover. See `journal/multipath.md`.
+        // Turn it on to test a failover. See `journal/decisions/multipath.md`.
         #[arg(long)]
         lose_registrations: bool,
     },
@@ -122,13 +122,13 @@ struct Serve {
     listen: Vec<SocketAddr>,
     /// Admit only initiators that know the secret in this file, which holds one line: USER:SECRET.
     // It keeps out whoever lacks the secret; its cost was not measured. Off, since every tool then needs the file
-    // too. Turn it on if other machines can reach the disk. See `journal/who-may-log-in.md`.
+    // too. Turn it on if other machines can reach the disk. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE")]
     chap_file: Option<PathBuf>,
     /// Admit only programs on this machine that you or root run.
     // It keeps other users from reading the volume or fencing its nodes, with no secret to keep. A login costs a
     // lookup of its socket: 17 ms with 372 sockets, on a kernel without `sock_diag`. Off, since it shuts out other
-    // machines. Turn it on if all nodes are on this one, as `allmend up` does. See `journal/who-may-log-in.md`.
+    // machines. Turn it on if all nodes are on this one, as `allmend up` does. See `journal/decisions/who-may-log-in.md`.
     #[arg(long)]
     private: bool,
     /// The set of faults to start from.
@@ -148,7 +148,7 @@ struct Bench {
     url: Url,
     /// Measure FUA writes, which destroys what is on the disk. Without it, reads are measured.
     // It gains the figure that a commit waits for. Off, since it destroys the volume. Turn it on before `mkfs`, to
-    // judge a new disk. The stand-in's figures are in `journal/disk-speed.md`.
+    // judge a new disk. The stand-in's figures are in `journal/decisions/disk-speed.md`.
     #[arg(long)]
     overwrite: bool,
     /// How many sessions, each on a thread of its own.
@@ -168,7 +168,7 @@ struct Bench {
     duration: Duration,
     /// The file with the CHAP secret: USER:SECRET.
     // Off, and turned on, as for `allmend disk serve`: give it if the disk demands a secret. See
-    // `journal/who-may-log-in.md`.
+    // `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE")]
     chap_file: Option<PathBuf>,
     /// Print the result as JSON.

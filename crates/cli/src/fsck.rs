@@ -34,7 +34,7 @@ pub struct Args {
     /// Mend what is found. Files that have lost their names go to /lost+found.
     // It makes a damaged volume sound. Off, since it discards what it cannot mend, and that cannot be undone. Turn
     // it on once you have read a check's report, and have a snapshot if the array can make one. How much it saves
-    // was not measured on real damage. See `journal/fsck-repair.md`.
+    // was not measured on real damage. See `journal/decisions/fsck-repair.md`.
     #[arg(long)]
     repair: bool,
     /// The disk's former size, if it has been enlarged and the volume not yet grown. The superblock's copy is there.
@@ -43,7 +43,7 @@ pub struct Args {
     /// Let a repair discard what these sectors held, if it cannot read them. Without this it stops, and lists them.
     // It lets a repair finish; there is nothing to measure. Off, since a read error may pass, and files that are
     // given up do not come back. Turn it on once the array says that those sectors are gone. See
-    // `journal/bug-repair-discards-unreadable-files.md`.
+    // `journal/bugs/repair-discards-unreadable-files.md`.
     #[arg(long, value_name = "N,N-N", requires = "repair")]
     lost_sectors: Option<Sectors>,
     /// Print the report as JSON.

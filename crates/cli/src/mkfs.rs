@@ -27,7 +27,7 @@ pub struct Args {
     journal_size: Option<u64>,
     /// Destroy what is on the disk. An Allmend volume that is mounted is still refused.
     // It lets a used disk be formatted; there is nothing to measure. Off, so that a wrong URL destroys nothing.
-    // Turn it on once you have checked the URL. See `journal/bug-tools-take-a-mounted-volume.md`.
+    // Turn it on once you have checked the URL. See `journal/bugs/tools-take-a-mounted-volume.md`.
     #[arg(long)]
     force: bool,
 }

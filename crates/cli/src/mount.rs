@@ -55,7 +55,7 @@ pub struct Args {
     unmap_rate: u64,
     /// Serve Prometheus at http://ADDR/metrics, to anyone who can reach it.
     // It gains alerts and a history of the counters. Off, since the port asks for no secret. Turn it on where
-    // Prometheus runs, on a trusted network. Its cost was not measured. See `journal/watching.md`.
+    // Prometheus runs, on a trusted network. Its cost was not measured. See `journal/decisions/watching.md`.
     #[arg(long, value_name = "ADDR")]
     metrics: Option<SocketAddr>,
     /// How often to write the heartbeat, at most every 250ms. Use the same timeouts on all nodes. [default: 100ms]
@@ -87,31 +87,31 @@ pub struct Args {
     /// Give programs each file's time of birth, from Linux 6.6. A `stat` that asks for it takes longer.
     // It gains `stx_btime`. Off, since `stat(1)` and Rust's `metadata` always ask for that, and each would cost a
     // second request; how long that takes was not measured. Turn it on if a program needs times of birth. See
-    // `journal/running-a-studio.md`.
+    // `journal/decisions/running-a-studio.md`.
     #[arg(long)]
     birth_times: bool,
     /// Let set-user-ID and set-group-ID programs take effect. In /etc/fstab, write allow-suid.
     // It lets such programs run from the volume; there is nothing to measure. Off, since whoever can write the disk
     // could then become root here. Turn it on only if the volume holds such programs, and every node is trusted.
-    // See `journal/bug-nosuid-was-ignored-beside-allow-suid.md`.
+    // See `journal/bugs/nosuid-was-ignored-beside-allow-suid.md`.
     #[arg(long, alias = "allow-suid")]
     suid: bool,
     /// Let device files be opened. In /etc/fstab, write allow-dev.
     // It lets the volume hold a system's root directory; there is nothing to measure. Off, since whoever can write
     // the disk could then open this machine's devices. Turn it on only if jobs need that, and every node is
-    // trusted. See `journal/bug-nosuid-was-ignored-beside-allow-suid.md`.
+    // trusted. See `journal/bugs/nosuid-was-ignored-beside-allow-suid.md`.
     #[arg(long, alias = "allow-dev")]
     dev: bool,
     /// For tests: use nothing that is newer than Linux 5.14.
     // It lets a new kernel test the code for old ones, and gains a user nothing. Off, since it gives up shared
     // mappings, among other things; its cost in time was not measured. Turn it on to test a change of
-    // `crates/fuse`. It has no entry of its own; `journal/bug-reads-gave-zeros-past-the-end.md` says what old
+    // `crates/fuse`. It has no entry of its own; `journal/bugs/reads-gave-zeros-past-the-end.md` says what old
     // kernels lose.
     #[arg(long, hide = true)]
     oldest_kernel: bool,
     /// For tests: make no checkpoint until the journal is full.
     // It gains the worst case of a replay: 0.2 to 1 s for 256 MiB, where an almost empty journal takes 2 ms. Off,
-    // since any recovery could be that long. Turn it on to test or time recovery. See `journal/redo-journal.md`.
+    // since any recovery could be that long. Turn it on to test or time recovery. See `journal/decisions/redo-journal.md`.
     #[arg(long, hide = true)]
     put_off_checkpoints: bool,
     /// For tests: pass for a release that speaks these versions of the protocol.
@@ -119,13 +119,13 @@ pub struct Args {
     protocols: Protocols,
     /// For measurements: delay every message to a peer by this many microseconds.
     // It shows what a slower network would cost. Off, since it only slows the node. `allmend measure --latency`
-    // turns it on. See `journal/hot-directories.md`.
+    // turns it on. See `journal/decisions/hot-directories.md`.
     #[arg(long, hide = true, default_value_t = 0)]
     peer_latency_us: u64,
     /// For measurements: count the disk commands and messages that each request waits for in a row.
     // It gains a count that holds under load: closing a small file waits for exactly two writes. Off, since every
     // wake-up and message then carries a path; that cost was not measured. Turn it on to see why a call is slow.
-    // See `journal/bench-realism.md`.
+    // See `journal/decisions/bench-realism.md`.
     #[arg(long, hide = true)]
     count_waits: bool,
 }

@@ -66,7 +66,7 @@ pub struct Args {
     listen: Vec<SocketAddr>,
     /// Have the disk demand the secret in this file, which holds one line: USER:SECRET.
     // It lets nodes on other machines in, and nobody else; its cost was not measured. Off, since every tool then
-    // needs the file too. Turn it on with a --listen that others can reach. See `journal/who-may-log-in.md`.
+    // needs the file too. Turn it on with a --listen that others can reach. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE")]
     chap_file: Option<PathBuf>,
     /// More options for every `allmend mount`.

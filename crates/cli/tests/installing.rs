@@ -247,7 +247,7 @@ fn so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace(
 
 #[test]
 fn and_even_if_that_programs_request_is_a_second_on_its_way() {
-    allmend_env::known_race("bug-a-users-mount-goes-by-an-old-mode", "misjudged", || {
+    allmend_env::known_race("a-users-mount-goes-by-an-old-mode", "misjudged", || {
         let (slow, check) = ("fuse.getattr.begin sleep:1200", r#"os.path.exists("..")"#);
         assert_eq!(misjudged_with_failpoints(slow, "[0]", "1e9", "os.chdir(ours)", check), "misjudged 0");
     });
@@ -312,7 +312,7 @@ fn a_users_node_that_saves_stores_never_uses_its_mount() {
 
 #[test]
 fn nor_does_it_where_users_may_have_no_namespaces() {
-    allmend_env::known_race("bug-own-syncfs-made-umount-fail", "the node has used its mount", || {
+    allmend_env::known_race("own-syncfs-made-umount-fail", "the node has used its mount", || {
         // The kernel gives none to a process whose root is covered.
         save_a_users_stores("mount --rbind / /");
     });

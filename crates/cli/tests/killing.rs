@@ -520,7 +520,7 @@ fn a_killed_truncate_that_is_held_up_has_its_extension_announced() {
 
 #[test]
 fn a_killed_writers_extension_has_reached_every_kernel_when_it_is_reaped() {
-    allmend_env::known_race("bug-killed-extension-is-announced-late", "sendfile found the old end", || {
+    allmend_env::known_race("killed-extension-is-announced-late", "sendfile found the old end", || {
         let farm = Farm::new(2);
         let job = start(&farm, "fd = os.open('file', os.O_CREAT | os.O_WRONLY)", "os.write(fd, b'pixels')");
         let file = fs::File::open(farm.path(1, "file")).unwrap();

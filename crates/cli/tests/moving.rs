@@ -504,7 +504,7 @@ fn a_move_waits_only_for_the_nodes_that_have_touched_the_directory() {
 
 #[test]
 fn a_node_that_is_paused_shows_no_old_path() {
-    known_bug("bug-getcwd-on-a-paused-node-shows-the-old-path", "the old path", || {
+    known_bug("getcwd-on-a-paused-node-shows-the-old-path", "the old path", || {
         let farm = Farm::new(2);
         farm.shell("cd 0; mkdir -p old/dir new");
         let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
@@ -521,7 +521,7 @@ fn a_node_that_is_paused_shows_no_old_path() {
 
 #[test]
 fn the_parent_of_a_moved_directory_can_be_reached_while_its_old_parent_is_busy() {
-    known_bug("bug-the-parent-of-a-moved-directory-is-out-of-reach", "out of reach", || {
+    known_bug("the-parent-of-a-moved-directory-is-out-of-reach", "out of reach", || {
         let farm = Farm::new(2);
         farm.shell("cd 0; mkdir -p old/dir new; touch old/dir/frame");
         let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));

@@ -11,7 +11,7 @@ use common::Farm;
 
 #[test]
 fn a_new_mount_does_not_take_a_strangers_disk_on_the_same_port_for_its_own() {
-    known_bug("bug-disk-does-not-prove-itself", "the stranger's volume is mounted", || {
+    known_bug("disk-does-not-prove-itself", "the stranger's volume is mounted", || {
         let farm = Farm::new(0);
         farm.disk().kill();
         let _impostor = farm.start_impostor();
@@ -25,7 +25,7 @@ fn a_new_mount_does_not_take_a_strangers_disk_on_the_same_port_for_its_own() {
 
 #[test]
 fn a_lock_on_a_directory_excludes_other_nodes() {
-    known_bug("bug-locks-on-directories-stay-on-one-node", "two nodes have the lock", || {
+    known_bug("locks-on-directories-stay-on-one-node", "two nodes have the lock", || {
         let farm = Farm::new(2);
         let roots = [0, 0, 1].map(|node| File::open(farm.path(node, "")).unwrap());
         let is_locked = roots.each_ref().map(|root| root.try_lock().is_ok());
@@ -39,7 +39,7 @@ fn a_lock_on_a_directory_excludes_other_nodes() {
 
 #[test]
 fn a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing() {
-    known_bug("bug-running-program-is-guarded-on-one-node", "it was granted", || {
+    known_bug("running-program-is-guarded-on-one-node", "it was granted", || {
         let farm = Farm::new(2);
         let _writer = File::create(farm.path(1, "file")).unwrap();
         let lease = "import fcntl, os; fcntl.fcntl(os.open('0/file', 0), fcntl.F_SETLEASE, fcntl.F_RDLCK)";
@@ -49,7 +49,7 @@ fn a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing() {
 
 #[test]
 fn a_file_that_is_being_written_does_not_start_once_another_node_has_made_it_executable() {
-    known_bug("bug-running-program-is-guarded-on-one-node", "it has started", || {
+    known_bug("running-program-is-guarded-on-one-node", "it has started", || {
         let farm = Farm::new(2);
         let script = "exec 3>1/new; cat /bin/true >&3; chmod +x 0/new; env 0/new 2>&1 || true";
         assert_ne!(farm.shell(script), "", "it has started");
@@ -58,7 +58,7 @@ fn a_file_that_is_being_written_does_not_start_once_another_node_has_made_it_exe
 
 #[test]
 fn a_write_waits_for_a_paused_reader_no_longer_than_a_chmod_does() {
-    known_race("bug-a-write-waits-for-a-silent-reader", "the write took", || {
+    known_race("a-write-waits-for-a-silent-reader", "the write took", || {
         let farm = Farm::new(2);
         let mut file = File::create(farm.path(0, "file")).unwrap();
         file.write_all(b"old").unwrap();

@@ -222,9 +222,7 @@ fn a_new_owner_is_obeyed_through_a_path_descriptor_once_its_node_has_heard_of_hi
     wait_until("the new owner to be obeyed", || chown_as_new_owner(&place).is_ok());
     drop(place);
     farm.finish();
-    allmend_env::known_bug("bug-new-owner-cannot-set-an-acl", "not permitted", move || {
-        assert_eq!(early, Ok(()))
-    });
+    allmend_env::known_bug("new-owner-cannot-set-an-acl", "not permitted", move || assert_eq!(early, Ok(())));
 }
 
 /// What user 7000 is told when he changes the mode of `file`.
@@ -315,7 +313,7 @@ fn a_new_owner_who_is_obeyed_on_one_node_is_obeyed_on_all() {
     assert!(chown.wait().success());
     drop(file);
     farm.finish();
-    allmend_env::known_bug("bug-new-owner-cannot-set-an-acl", "not permitted", move || {
+    allmend_env::known_bug("new-owner-cannot-set-an-acl", "not permitted", move || {
         assert_eq!(outcome, Ok(()))
     });
 }
@@ -331,7 +329,7 @@ fn a_node_that_was_fenced_does_not_say_that_a_new_owner_lacks_the_right() {
     drop(file);
     farm.mount(1);
     farm.finish();
-    allmend_env::known_bug("bug-new-owner-cannot-set-an-acl", "not permitted", move || {
+    allmend_env::known_bug("new-owner-cannot-set-an-acl", "not permitted", move || {
         assert_eq!(outcome, Err(rustix::io::Errno::NOTCONN))
     });
 }

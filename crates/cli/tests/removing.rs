@@ -247,7 +247,7 @@ fn a_removed_directory_stays_while_it_is_open_or_its_remover_s_kernel_uses_it() 
 
 #[test]
 fn an_open_fifo_can_be_changed_after_another_node_has_removed_it() {
-    known_bug("bug-a-path-descriptor-loses-a-file-removed-elsewhere", "it was freed", || {
+    known_bug("a-path-descriptor-loses-a-file-removed-elsewhere", "it was freed", || {
         let farm = Farm::new(2);
         farm.shell("mkfifo 0/fifo");
         let fifo = sys::open(farm.path(1, "fifo"), OFlags::RDWR, 0.into()).unwrap();
@@ -279,7 +279,7 @@ fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_its_own_node_removes_un
 
 #[test]
 fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes() {
-    known_bug("bug-a-path-descriptor-loses-a-file-removed-elsewhere", "it was freed", || {
+    known_bug("a-path-descriptor-loses-a-file-removed-elsewhere", "it was freed", || {
         let farm = Farm::new(2);
         farm.shell("printf pixels > 0/file");
         let place = sys::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap();
@@ -314,7 +314,7 @@ fn a_file_that_was_freed_under_a_descriptor_shows_what_another_node_made_of_it_b
 
 #[test]
 fn an_open_fifo_shows_the_time_that_a_node_set_before_it_removed_it_and_died() {
-    known_bug("bug-a-removed-fifo-shows-old-attributes", "an old time", || {
+    known_bug("a-removed-fifo-shows-old-attributes", "an old time", || {
         let farm = Farm::new(2);
         farm.shell("mkfifo 0/fifo");
         let fifo = sys::open(farm.path(0, "fifo"), OFlags::RDWR, 0.into()).unwrap();

@@ -514,7 +514,7 @@ fn a_rename_keeps_its_second_try_though_a_file_that_an_earlier_call_has_looked_a
 
 #[test]
 fn a_rename_is_not_refused_for_files_that_never_existed_together_in_its_second_try() {
-    allmend_env::known_bug("bug-the-kernel-refuses-a-rename-by-two-lookups", "by two moments", || {
+    allmend_env::known_bug("the-kernel-refuses-a-rename-by-two-lookups", "by two moments", || {
         // The new source contradicts a dentry, and so is found twice.
         let second = ("fuse.lookup.found hold 1", "rmdir source target; touch target");
         let outcome = rename_beside("touch 0/source", "rm source; mkdir source target", Some(second));
@@ -549,7 +549,7 @@ fn an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to() {
 
 #[test]
 fn so_can_one_that_only_a_path_descriptor_holds() {
-    allmend_env::known_race("bug-link-misses-a-file-that-has-a-name", "the file has a name", || {
+    allmend_env::known_race("link-misses-a-file-that-has-a-name", "the file has a name", || {
         link_after_a_removal(rustix::fs::OFlags::PATH);
     });
 }

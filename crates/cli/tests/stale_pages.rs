@@ -243,7 +243,7 @@ fn a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor() {
 
 #[test]
 fn a_forced_unmount_leaves_no_pages() {
-    known_race("bug-pages-stay-behind-a-busy-one", "the page is still there", || {
+    known_race("pages-stay-behind-a-busy-one", "the page is still there", || {
         let farm = Farm::new(1);
         let node = farm.node(0);
         fs::write(node.path("file"), "old").unwrap();
@@ -286,7 +286,7 @@ fn a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_wai
 /// When the first read fails, another reader gets the page before the notification does, and nobody reads its request.
 #[test]
 fn a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits() {
-    known_race("bug-killed-node-waited-for-its-own-reply", "it is still there", || {
+    known_race("killed-node-waited-for-its-own-reply", "it is still there", || {
         let farm = Farm::new(2);
         let (node, pid) = (farm.node(0), farm.node(0).pid());
         fs::write(node.path("file"), "old").unwrap();

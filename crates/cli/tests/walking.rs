@@ -97,7 +97,7 @@ fn pass_a_silent_owner(walks: &str, stat: &str) {
 
 #[test]
 fn nor_does_it_wait_for_a_node_that_has_only_just_changed_that_directory() {
-    allmend_env::known_race("bug-a-walk-waits-for-a-silent-owner", "the read has waited", || {
+    allmend_env::known_race("a-walk-waits-for-a-silent-owner", "the read has waited", || {
         let farm = Farm::new(2);
         farm.shell("mkdir -p 1/proj/old; touch 1/proj/old/file; touch 0/proj/new");
         farm.node(0).pause();

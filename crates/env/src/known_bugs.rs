@@ -1,6 +1,6 @@
 //! Marks a test as expected to fail, because the bug that it shows is still open.
 //!
-//! Such a test still runs, and says in the output what it saw. `bug` is the bug's file in `journal/`,
+//! Such a test still runs, and says in the output what it saw. `bug` is the bug's file in `journal/bugs/`,
 //! without its ending. `symptom` is a part of the message with which the test is expected to panic.
 
 use std::io::Write;
@@ -65,7 +65,7 @@ fn run(symptom: &str, patience: Duration, test: impl FnOnce() + Send + 'static) 
 
 /// Writes past the test harness, which hides what a passing test prints.
 fn report(bug: &str, outcome: &Outcome) {
-    writeln!(std::io::stderr(), "expected to fail, by journal/{bug}.md: {outcome:?}").ok();
+    writeln!(std::io::stderr(), "expected to fail, by journal/bugs/{bug}.md: {outcome:?}").ok();
 }
 
 #[cfg(test)]

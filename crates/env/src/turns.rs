@@ -81,7 +81,7 @@ impl Crowd {
 /// or by a crowd of them. Only this thread's own processor time counts, so neither a busy machine nor a
 /// pause can set it off.
 // It finds calls that would get a node fenced; its cost was not measured. Off, since it turns a delay into a crash.
-// The tests with real mounts turn it on. See `journal/long-turns.md`.
+// The tests with real mounts turn it on. See `journal/decisions/long-turns.md`.
 #[cfg(feature = "faults")]
 pub(crate) fn forbid_long_turns() {
     use rustix::time::{ClockId, clock_gettime};

@@ -7,7 +7,7 @@
 //! for a node that was short of a path, whose last registration the array may have lost.
 //!
 //! A write that was in flight on a lost path may land at any time. To *drain* it, the node fences its own
-//! other paths from one that works. `journal/multipath.md` has the argument, and `tools/models/paths.pml` checks it.
+//! other paths from one that works. `journal/decisions/multipath.md` has the argument, and `tools/models/paths.pml` checks it.
 //!
 //! A drain takes a path's registration at once, and then waits for its writes. No fencer's preemption would wait for
 //! those, and a fencer trusts that if it finds the plain key. So **no path takes the plain key while a write may be

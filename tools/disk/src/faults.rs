@@ -16,7 +16,7 @@ use crate::SECTOR;
 /// How badly the disk behaves. A rate is a chance for each command, from 0 to 1; zero turns a fault off.
 // Each fault but tearing is off, so that the disk is fit to try Allmend on and to measure with. One that is on
 // gains a test of the code that survives it, so turn it on after changing that code. The bugs that each finds were
-// not counted. See `journal/disk-fence.md`, and the entries named below.
+// not counted. See `journal/decisions/disk-fence.md`, and the entries named below.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Faults {
@@ -25,11 +25,11 @@ pub struct Faults {
     /// A write in flight when its connection ends may land up to this much later.
     pub late_writes_ms: u32,
     /// A write that has begun cannot be aborted. It lands even after its key is gone, and the preemption waits.
-    // Off, since it slows every fence. Turn it on to test that a replay waits. See `journal/multipath.md`.
+    // Off, since it slows every fence. Turn it on to test that a replay waits. See `journal/decisions/multipath.md`.
     pub unabortable_writes: bool,
     /// A controller that hangs also holds such writes, until it comes round. Otherwise only their answers wait.
     // Off, since calls then wait for as long as the controller hangs: 6.4 and 11.6 s in `torture`. Turn it on to
-    // test a failover. See `journal/bug-a-hung-controller-held-up-bystanders.md`.
+    // test a failover. See `journal/bugs/a-hung-controller-held-up-bystanders.md`.
     pub hangs_hold_writes: bool,
     /// Turns the volatile cache on. A FUA write is readable for up to this long before it is durable.
     pub write_cache_us: u32,
@@ -63,19 +63,19 @@ pub struct Faults {
     pub lost_answer_rate: f64,
     /// A command that another initiator aborts gets no answer, as is usual on arrays.
     // Off, since such a command costs its sender a timeout. Turn it on to test fences and resets. See
-    // `journal/multipath.md`.
+    // `journal/decisions/multipath.md`.
     pub silent_aborts: bool,
     /// A LOGICAL UNIT RESET is answered with "not supported".
     // Off, since a recovery may then take 3 minutes. Turn it on to test that wait. See
-    // `journal/bug-refused-reset-stops-the-farm.md`.
+    // `journal/bugs/refused-reset-stops-the-farm.md`.
     pub refuses_resets: bool,
     /// PREEMPT AND ABORT is answered as a command that the disk does not have.
     // Off, since no node can then be fenced. Turn it on to test that such a disk is refused. See
-    // `journal/bug-mkfs-takes-disk-that-cannot-preempt.md`.
+    // `journal/bugs/mkfs-takes-disk-that-cannot-preempt.md`.
     pub refuses_preemptions: bool,
     /// The disk says that it is Linux's LIO, and like that answers PREEMPT AND ABORT without waiting for any write.
     // Off, since it weakens the fence. Turn it on to test what nodes do about that. See
-    // `journal/bug-lio-preempts-without-waiting.md`.
+    // `journal/bugs/lio-preempts-without-waiting.md`.
     pub preempts_like_lio: bool,
     /// There is room for this many registrations.
     pub registrations_max: u32,

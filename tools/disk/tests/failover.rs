@@ -497,7 +497,7 @@ fn nor_do_they_land_if_its_fencer_has_died_right_after_the_preemption() {
 
 #[test]
 fn on_lio_a_write_that_is_held_behind_a_lost_portal_does_not_undo_a_later_one() {
-    allmend_env::known_bug("bug-lio-preempts-without-waiting", "the older write has won", || {
+    allmend_env::known_bug("lio-preempts-without-waiting", "the older write has won", || {
         simulate(1, async || {
             let lio = Faults {
                 preempts_like_lio: true,
@@ -525,7 +525,7 @@ fn on_lio_a_write_that_is_held_behind_a_lost_portal_does_not_undo_a_later_one() 
 /// Nobody can end its session there, just as on an array that lets nobody log in under another's name.
 #[test]
 fn nor_do_they_land_if_they_were_waiting_at_a_hung_controller() {
-    allmend_env::known_bug("bug-write-on-the-wire-outlives-the-fence", "it has written", || {
+    allmend_env::known_bug("write-on-the-wire-outlives-the-fence", "it has written", || {
         simulate(1, async || {
             let array = new_array(2, Faults::default());
             let (fencer, victim, array_of_victim) =

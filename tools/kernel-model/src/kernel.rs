@@ -41,12 +41,12 @@ pub struct Settings {
     /// Whether a thread may be delayed between marking attributes valid and storing them, while others
     /// read them without the lock (`fuse_change_attributes_common`).
     // It lets a `stat` see made-up times; how often was not measured. Off only on an idle machine, where no thread
-    // is delayed. Every campaign turns it on. See `journal/bug-stat-showed-mode-0.md`.
+    // is delayed. Every campaign turns it on. See `journal/bugs/stat-showed-mode-0.md`.
     pub tears_attributes: bool,
     /// Whether a thread may be delayed between finding its pages and reading the size (`filemap_read`). Nothing that
     /// a server does can reach a page that has been found.
     // It shows zeros past a file's end; how often was not measured. Off, even in campaigns, since no server can
-    // prevent them. `ALLMEND_SIM=splits` turns it on. See `journal/bug-reads-gave-zeros-past-the-end.md`.
+    // prevent them. `ALLMEND_SIM=splits` turns it on. See `journal/bugs/reads-gave-zeros-past-the-end.md`.
     pub splits_reads: bool,
 }
 

@@ -103,7 +103,7 @@ pub struct Options {
     pub(crate) mount_args: String,
     /// Add this much to every disk command and peer message.
     // It shows how many round trips a load waits for; `docs/performance.md` has figures at 1 ms. Off, since it only
-    // slows the cluster. Turn it on to predict a real network. See `journal/hot-directories.md`.
+    // slows the cluster. Turn it on to predict a real network. See `journal/decisions/hot-directories.md`.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, help_heading = "The cluster")]
     pub(crate) latency: Option<Duration>,
     /// First preallocate this much of the volume.
@@ -114,7 +114,7 @@ pub struct Options {
 
     /// What to do to some nodes, again and again.
     // It gains the waits that a death costs: up to 0.73 s in the README's plot. Off, since they would hide the
-    // steady rate. Turn it on after a change of recovery. See `journal/bench-driver.md`.
+    // steady rate. Turn it on after a change of recovery. See `journal/decisions/bench-driver.md`.
     #[arg(long, help_heading = "Faults")]
     pub(crate) fault: Option<Fault>,
     /// How many nodes are hit at once. They are taken in turn.
@@ -128,7 +128,7 @@ pub struct Options {
     pub(crate) down: Option<u64>,
     /// Have each victim first fill this much of its journal.
     // It gains the longest replay, 0.2 to 1 s for 256 MiB. Off, since nodes checkpoint long before that. Turn it on
-    // after a change of replay. See `journal/redo-journal.md`.
+    // after a change of replay. See `journal/decisions/redo-journal.md`.
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u64).range(1..100), help_heading = "Faults")]
     pub(crate) fill_journals: Option<u64>,
 

@@ -27,18 +27,18 @@ struct Args {
     failures_max: usize,
     /// Have the nodes make this mistake, to see it caught
     // It shows that the checks can fail: most planted bugs are caught within 10 seeds. Off, since it breaks the
-    // nodes. Turn it on after a change of the checks. See `journal/simulation-model.md`.
+    // nodes. Turn it on after a change of the checks. See `journal/decisions/simulation-model.md`.
     #[arg(long, value_name = "BUG")]
     plant: Option<Bug>,
     /// Have programs make system calls, through a model of the kernel and the real FUSE adapter
     // It reaches `crates/fuse`, where at first 6% of seeds failed. Off, since a few seeds still fail, for known
-    // bugs. Turn it on after a change of that crate. See `journal/kernel-model.md`.
+    // bugs. Turn it on after a change of that crate. See `journal/decisions/kernel-model.md`.
     #[arg(long)]
     syscalls: bool,
     /// With --syscalls: kill the programs in these calls, and start others in their place
     // It finds what a killed call leaves behind: `all` showed
-    // `journal/bug-a-killed-rename-made-lookups-say-estale.md` in 7 of 5,000 seeds. Off, since it leaves more seeds
-    // undecided, 3 of 5,000 in `journal/bug-the-search-gives-up-on-a-right-history.md`. Turn it on after a change
+    // `journal/bugs/a-killed-rename-made-lookups-say-estale.md` in 7 of 5,000 seeds. Off, since it leaves more seeds
+    // undecided, 3 of 5,000 in `journal/bugs/the-search-gives-up-on-a-right-history.md`. Turn it on after a change
     // of how calls are interrupted.
     #[arg(long, requires = "syscalls")]
     kills: Option<allmend_sim::Kills>,

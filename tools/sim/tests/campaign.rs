@@ -67,7 +67,7 @@ fn every_planted_bug_is_caught() {
 
 #[test]
 fn every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds() {
-    allmend_env::known_race("bug-a-thread-that-runs-late-undoes-news", "wrong answer", || {
+    allmend_env::known_race("a-thread-that-runs-late-undoes-news", "wrong answer", || {
         let mut sim = std::process::Command::new(env!("CARGO_BIN_EXE_allmend-sim"));
         sim.env("ALLMEND_SIM", "stalls,hot,new").args(["--syscalls", "--failures-max=1"]);
         let threads = cores().min(8);
@@ -95,10 +95,10 @@ fn expect_seed_to_show(bug: &str, seed: u64) {
 
 #[test]
 fn a_punch_after_a_stall_of_the_disk_does_not_stop_its_file() {
-    expect_seed_to_show("bug-fill-waits-for-a-truncate-that-waits-for-it", 74_031_642);
+    expect_seed_to_show("fill-waits-for-a-truncate-that-waits-for-it", 74_031_642);
 }
 
 #[test]
 fn a_rename_among_directories_that_others_rename_does_not_say_estale() {
-    expect_seed_to_show("bug-the-simulated-kernel-still-fails-some-seeds", 74_140_067);
+    expect_seed_to_show("the-simulated-kernel-still-fails-some-seeds", 74_140_067);
 }

@@ -30,18 +30,18 @@ pub struct Options {
     /// Add readers of a large tree of assets, who make up whatever the other clients fall short of --rate
     // It gains the rate: on the code of that day, 64 nodes went from 11,500 calls a second to 34,800, and to 40,006
     // with a cheaper checker. Off, since a few nodes reach the default rate alone. Turn it on for a high --rate.
-    // See `journal/torture-checker.md`.
+    // See `journal/decisions/torture-checker.md`.
     #[arg(long)]
     pub top_up: bool,
     /// Add clients that check permissions, moved directories and link counts through deep cached paths
     // Its first two minutes found a permission check that used an old mode. Off, to keep a plain run light. Turn it
-    // on after a change of lookups or rights, and before a release. See `journal/torture-checker.md`.
+    // on after a change of lookups or rights, and before a release. See `journal/decisions/torture-checker.md`.
     #[arg(long)]
     pub deep_paths: bool,
     /// Add clients that make the directories of those paths hot, one after another
     // It meets cached paths with changing owners; what it alone finds was not measured. Off, to keep a plain run
     // light. Turn it on after a change of directory owners, and before a release. See
-    // `journal/bug-a-stat-through-two-moved-directories-said-estale.md`.
+    // `journal/bugs/a-stat-through-two-moved-directories-said-estale.md`.
     #[arg(long, requires = "deep_paths")]
     pub crowd: bool,
     /// Add clients that check inode numbers, files' permissions, byte-range locks, holes and extended
@@ -62,7 +62,7 @@ pub struct Options {
     /// under a reader, and users who fight over a file
     // It found zeros in the middle of a read, in 3 of 2,752 scripts on `31a40de` (`docs/reliability.md`). Off, to
     // keep a plain run light. Turn it on after a change of `crates/fuse`, and before a release. See
-    // `journal/outside-judges.md`.
+    // `journal/checks/outside-judges.md`.
     #[arg(long)]
     pub races: bool,
     /// Decides the faults, their victims and each client's choices
@@ -93,7 +93,7 @@ pub struct Options {
     /// `deadly-failover` are added
     // A second one gains the failovers, where bystanders have waited for up to 11.6 s. Off, to keep a plain run
     // short. Turn it on after a change of `crates/iscsi`, and before a release. See
-    // `journal/bug-a-hung-controller-held-up-bystanders.md`.
+    // `journal/bugs/a-hung-controller-held-up-bystanders.md`.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u16).range(1..=4))]
     pub controllers: u16,
     /// How the disk behaves between faults, as for `allmend disk serve --preset`

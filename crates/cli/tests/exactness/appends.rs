@@ -167,7 +167,7 @@ fn append_after_a_cut(node: usize, name: &str) {
 
 #[test]
 fn the_offset_after_an_overtaken_append_is_its_end() {
-    known_bug("bug-append-went-by-an-old-size", "the offset", || {
+    known_bug("append-went-by-an-old-size", "the offset", || {
         let farm = Farm::new(2);
         let log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
         append_during(&farm, "fuse.write.begin", b"a", || (&log).write_all(b"b").unwrap());
@@ -307,7 +307,7 @@ fn a_busy_io_uring_can_overwrite_what_another_node_is_adding() {
     if !has_readable_io_uring() {
         return skipped("a node cannot read the rings of io_uring here");
     }
-    known_bug("bug-a-write-by-a-busy-ring-is-refused", "the write", || {
+    known_bug("a-write-by-a-busy-ring-is-refused", "the write", || {
         let farm = Farm::new(2);
         let log = File::create(farm.path(0, "log")).unwrap();
         (&log).write_all(b"a").unwrap();
@@ -375,7 +375,7 @@ os.writev(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT | os.O_APPEND), [b'a'] *
 
 #[test]
 fn a_first_append_by_flag_of_many_segments_is_not_torn() {
-    known_bug("bug-scattered-write-is-torn", "the log", || {
+    known_bug("scattered-write-is-torn", "the log", || {
         let farm = Farm::new(2);
         let log = File::create(farm.path(0, "log")).unwrap();
         let found =
@@ -386,7 +386,7 @@ fn a_first_append_by_flag_of_many_segments_is_not_torn() {
 
 #[test]
 fn an_append_by_flag_goes_behind_another_nodes_append_though_its_caller_cannot_be_traced() {
-    known_bug("bug-append-by-flag-overwrote-appends", "the log", || {
+    known_bug("append-by-flag-overwrote-appends", "the log", || {
         let farm = Farm::new(0);
         farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
         farm.mount(1);

@@ -44,7 +44,7 @@ fn read_during_a_copy(reader: usize, slowed: &str) -> (bool, bool) {
 
 /// The copy must be kept, unless it is so slow that it `may_fail`, and the sync then says so.
 fn expect_kept(reader: usize, slowed: &'static str, may_fail: bool) {
-    allmend_env::known_race("bug-a-copy-into-a-mapping-was-lost", "the copy was lost", move || {
+    allmend_env::known_race("a-copy-into-a-mapping-was-lost", "the copy was lost", move || {
         let (has_synced, is_kept) = read_during_a_copy(reader, slowed);
         assert!(if has_synced { is_kept } else { may_fail }, "the copy was lost");
     });
@@ -117,7 +117,7 @@ fn a_long_copy_out_of_a_mapping_fails_no_sync() {
 #[test]
 fn a_copy_that_finds_all_its_pages_present_is_kept() {
     const LEN: usize = 1024 * PAGE;
-    allmend_env::known_race("bug-a-copy-into-a-mapping-was-lost", "the copy was lost", || {
+    allmend_env::known_race("a-copy-into-a-mapping-was-lost", "the copy was lost", || {
         let farm = Farm::new(2);
         let ((file, mapping), watched) = (map(&farm, LEN), File::open(farm.path(1, "file")).unwrap());
         let step = |_| {

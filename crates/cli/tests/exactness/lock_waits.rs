@@ -56,7 +56,7 @@ fn a_wait_outlasts_the_close_of_a_copy_of_its_descriptor() {
 
 #[test]
 fn a_wait_outlasts_the_close_of_a_copy_though_the_node_cannot_see_its_caller() {
-    known_bug("bug-a-lock-outlived-a-close-during-its-wait", "it was refused", || {
+    known_bug("a-lock-outlived-a-close-during-its-wait", "it was refused", || {
         assert_eq!(wait_beside_a_close(Kind::NoPtrace, false), (Ok(()), true), "it was refused");
     });
 }

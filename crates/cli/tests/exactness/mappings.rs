@@ -273,7 +273,7 @@ fn bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_n
 /// Through each name on each node, threads store to a mapping, seek the end and move it about. No store is past the end.
 #[test]
 fn truncates_that_overlap_do_not_stall_a_mapping() {
-    allmend_env::known_race("bug-fill-waits-for-a-truncate-that-waits-for-it", "", overlap_truncates);
+    allmend_env::known_race("fill-waits-for-a-truncate-that-waits-for-it", "", overlap_truncates);
 }
 
 fn overlap_truncates() {
@@ -348,7 +348,7 @@ fn a_read_that_has_ended_is_not_made_again_though_its_ring_is_busy() {
     if !has_readable_io_uring() {
         return allmend_env::skipped("a node cannot read the rings of io_uring here");
     }
-    allmend_env::known_bug("bug-an-ended-read-was-made-again", "a synced store was undone", || {
+    allmend_env::known_bug("an-ended-read-was-made-again", "a synced store was undone", || {
         expect_no_second_read(allmend_torture::calls::keep_io_uring_busy);
     });
 }
@@ -397,7 +397,7 @@ fn a_read_that_shows_a_write_shows_the_store_that_came_before_it() {
 #[test]
 fn a_store_to_a_hole_that_has_been_seen_outlasts_the_punch() {
     use rustix::fs::{FallocateFlags, fallocate};
-    allmend_env::known_race("bug-stores-zeroed-a-synced-write", "the store", || {
+    allmend_env::known_race("stores-zeroed-a-synced-write", "the store", || {
         let farm = Farm::new(1);
         fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
         let file = read_write(&farm.path(0, "file"));

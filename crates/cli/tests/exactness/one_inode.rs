@@ -53,14 +53,14 @@ fn two_users_who_find_a_withheld_file_get_one_inode() {
 
 #[test]
 fn a_withheld_file_keeps_its_inode_in_a_sticky_directory() {
-    allmend_env::known_bug("bug-one-path-had-two-inodes", "the watch is deaf", || {
+    allmend_env::known_bug("one-path-had-two-inodes", "the watch is deaf", || {
         expect_a_watch_to_hear("1777", |_| ());
     });
 }
 
 #[test]
 fn a_second_user_who_opens_only_the_path_of_a_withheld_file_gets_the_same_inode() {
-    allmend_env::known_bug("bug-one-path-had-two-inodes", "the watch is deaf", || {
+    allmend_env::known_bug("one-path-had-two-inodes", "the watch is deaf", || {
         expect_a_watch_to_hear("777", |path| drop(find(7002, path)));
     });
 }

@@ -88,7 +88,7 @@ fn a_chown_that_names_nobody_is_known_for_one_though_the_node_cannot_see_its_cal
 
 #[test]
 fn a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its_caller() {
-    known_bug("bug-a-chown-of-nothing-kept-the-set-id-bits", "it was allowed", || {
+    known_bug("a-chown-of-nothing-kept-the-set-id-bits", "it was allowed", || {
         let farm = Farm::new(0);
         let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
         node.wait_until_mounted();
@@ -100,7 +100,7 @@ fn a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its
 
 #[test]
 fn a_rename_of_one_link_onto_another_needs_no_right() {
-    known_bug("bug-a-rename-between-two-links-can-be-refused", "it was refused", || {
+    known_bug("a-rename-between-two-links-can-be-refused", "it was refused", || {
         let farm = Farm::new(1);
         farm.shell("cd 0; mkdir -m 755 dir; touch dir/a; ln dir/a dir/b");
         let dir = File::open(farm.path(0, "dir")).unwrap();

@@ -57,7 +57,7 @@ thread_local! {
 
 // `ALLMEND_TEST_LONG` gains minutes of each race, on every kind of mount; how much more that finds was not
 // measured. Off, to keep CI short. Turn it on after a change of `fuse/src/cache`. The journal has no entry on the
-// switch, and `journal/mapped-pages.md` on the races.
+// switch, and `journal/decisions/mapped-pages.md` on the races.
 fn is_long() -> bool {
     std::env::var_os("ALLMEND_TEST_LONG").is_some()
 }

@@ -174,7 +174,7 @@ fn a_caller_outside_its_nodes_container_may_act_as_an_owner_by_a_capability() {
             sys::chmod(&path, 0o600.into())
         })[0];
         if rig.kind == Kind::PidNamespace {
-            known_bug("bug-caller-from-outside-has-no-groups", "not permitted", move || {
+            known_bug("caller-from-outside-has-no-groups", "not permitted", move || {
                 assert_eq!(outcome, Ok(()))
             });
         }

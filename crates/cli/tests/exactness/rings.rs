@@ -259,7 +259,7 @@ fn a_workers_read_into_a_mapping_is_kept_though_its_ring_is_not_to_be_seen() {
     if is_left_to_another_process() {
         return;
     }
-    allmend_env::known_bug("bug-a-ring-was-not-seen", "the read was lost", || {
+    allmend_env::known_bug("a-ring-was-not-seen", "the read was lost", || {
         expect_kept(0, |read| Ring::new(IN_OWN_MEMORY).run(Entry { flags: BY_WORKER, ..read }));
     });
 }
@@ -498,7 +498,7 @@ fn a_write_survives_the_close_of_a_registered_descriptor_while_the_ordinary_one_
     if is_left_to_another_process() {
         return;
     }
-    allmend_env::known_race("bug-a-rings-close-confirmed-nothing", "the closed file", || {
+    allmend_env::known_race("a-rings-close-confirmed-nothing", "the closed file", || {
         expect_confirmed(b"pixels", |ring, farm| {
             let file = File::create(farm.path(0, "frame")).unwrap();
             ring.register(file.as_raw_fd());

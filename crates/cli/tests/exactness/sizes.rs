@@ -359,7 +359,7 @@ fn zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page() {
 
 #[test]
 fn zeroing_a_range_succeeds_beside_a_truncate_and_a_fill_of_the_last_page() {
-    allmend_env::known_race("bug-a-fill-waited-for-a-size-that-waited-for-it", "it was refused", || {
+    allmend_env::known_race("a-fill-waited-for-a-size-that-waited-for-it", "it was refused", || {
         assert_eq!(zero_beside_a_sendfile(3000, "fuse.allocate.begin"), Ok(()), "it was refused");
     });
 }
@@ -400,7 +400,7 @@ fn a_mapping_that_has_outlived_its_descriptor_on_such_a_mount_shows_the_last_pag
         assert!(mapping.can_be_read(), "the last page");
     };
     let scene = move || shorten_on_a_detached_mount(Kind::NoHandles, look);
-    allmend_env::known_bug("bug-reads-gave-zeros-past-the-end", "the last page", scene);
+    allmend_env::known_bug("reads-gave-zeros-past-the-end", "the last page", scene);
 }
 
 /// The kernel answers `FIONREAD`, and places a lock that counts from the end, without asking for the size.

@@ -32,7 +32,7 @@ fn expect_no_strays(farm: &Farm, extend: impl Fn(&File, u64)) {
 
 /// The node's own saving of stores can clear the stray one in time.
 fn known_stray(extend: fn(&File, u64)) {
-    allmend_env::known_race("bug-a-store-past-the-end-entered-the-file", "the stray store", move || {
+    allmend_env::known_race("a-store-past-the-end-entered-the-file", "the stray store", move || {
         expect_no_strays(&Farm::new(1), extend);
     });
 }

@@ -30,7 +30,7 @@ fn what_was_done_before_syncfs_survives_its_node_if_the_kernel_passes_the_call_o
 
 #[test]
 fn what_was_done_before_syncfs_survives_its_node() {
-    known_race("bug-syncfs-makes-nothing-durable", "the pixels are gone", || {
+    known_race("syncfs-makes-nothing-durable", "the pixels are gone", || {
         let farm = Farm::new(2);
         let mut file = File::create(farm.path(0, "file")).unwrap();
         file.write_all(b"pixels").unwrap();

@@ -170,7 +170,7 @@ fn nothing_that_a_correct_disk_does_is_taken_for_that() {
 
 #[test]
 fn a_node_stops_even_if_the_snapshot_has_its_last_heartbeat() {
-    allmend_env::known_bug("bug-a-disk-was-put-back-under-a-live-node", "it goes on", || {
+    allmend_env::known_bug("a-disk-was-put-back-under-a-live-node", "it goes on", || {
         let has_stopped = sim::Sim::new(0).block_on(async {
             let farm = Farm::start(4, 1).await;
             let (node, beats) = (farm.node(0), farm.node(0).stats().heartbeats);

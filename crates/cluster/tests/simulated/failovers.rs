@@ -443,7 +443,7 @@ fn but_with_its_first_fencer_dead_no_replay_begins_before_that_write_has_surely_
 
 #[test]
 fn nor_does_it_wait_much_longer_than_that_write_takes() {
-    allmend_env::known_bug("bug-refused-reset-stops-the-farm", "it is not replayed", || {
+    allmend_env::known_bug("refused-reset-stops-the-farm", "it is not replayed", || {
         let are_replayed = std::sync::Mutex::new(true);
         simulate(1, async || {
             let (farm, victim) = lose_a_fencer_without_resets().await;
@@ -657,7 +657,7 @@ fn so_does_that_of_a_member_which_saw_the_controller_restart() {
 #[test]
 fn so_does_a_fence_on_such_an_array_if_it_refuses_resets_too() {
     allmend_env::known_bug(
-        "bug-a-fence-missed-a-write-that-its-victim-was-draining",
+        "a-fence-missed-a-write-that-its-victim-was-draining",
         "a write has landed",
         || {
             let has_landed = std::sync::Mutex::new(false);
@@ -676,7 +676,7 @@ fn so_does_a_fence_on_such_an_array_if_it_refuses_resets_too() {
 #[test]
 fn or_if_it_ends_no_session_when_it_gives_the_key_back() {
     allmend_env::known_bug(
-        "bug-a-fence-missed-a-write-that-its-victim-was-draining",
+        "a-fence-missed-a-write-that-its-victim-was-draining",
         "a write has landed",
         || {
             let has_landed = std::sync::Mutex::new(false);

@@ -304,7 +304,7 @@ fn a_node_that_has_long_been_unable_to_write_the_view_stops_and_names_the_cure()
 
 #[test]
 fn a_node_whose_control_sector_cannot_be_written_is_recovered() {
-    allmend_env::known_bug("bug-an-unwritable-sector-locked-the-volume", "it is not replayed", || {
+    allmend_env::known_bug("an-unwritable-sector-locked-the-volume", "it is not replayed", || {
         let is_replayed = allmend_env::sim::Sim::new(0).block_on(async {
             let farm = Farm::start(3, 2).await;
             let victim = farm.node(1).me();

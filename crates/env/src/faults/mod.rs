@@ -117,7 +117,7 @@ impl std::str::FromStr for Bug {
 
 /// Whether a test has asked for this mistake to be made.
 // `ALLMEND_PLANT` shows that a check can fail: the simulator catches most planted bugs within 10 seeds. Off, since
-// it breaks the node. Turn it on after a change of a check. See `journal/simulation-model.md`.
+// it breaks the node. Turn it on after a change of a check. See `journal/decisions/simulation-model.md`.
 #[cfg(feature = "faults")]
 pub fn planted(bug: Bug) -> bool {
     use std::sync::LazyLock;

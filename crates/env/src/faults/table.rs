@@ -68,7 +68,7 @@ fn announce(line: String) {
 
 /// Loads the table now and at each SIGUSR1.
 // `ALLMEND_FAILPOINTS` gains a stop at an exact step; its cost was not measured. Off, since it can kill the node.
-// Turn it on to reproduce a crash. See `journal/recovery-tests.md`.
+// Turn it on to reproduce a crash. See `journal/decisions/recovery-tests.md`.
 pub(crate) fn watch() {
     let Some(path) = std::env::var_os("ALLMEND_FAILPOINTS") else { return };
     let mut reloads = signal(SignalKind::user_defined1()).expect("SIGUSR1 can be caught");

@@ -12,7 +12,7 @@ use crate::rig::*;
 
 #[test]
 fn a_node_whose_clock_stood_still_in_a_pause_gives_no_stale_answer() {
-    known_bug("bug-lease-outlives-a-hidden-pause", "a stale size", || {
+    known_bug("lease-outlives-a-hidden-pause", "a stale size", || {
         // The call races the heartbeat that shows the fence, so it takes some seeds.
         for seed in 0..20 {
             on_seeded_volume(seed, 256 * MIB, async |rig| {
@@ -39,7 +39,7 @@ fn a_node_whose_clock_stood_still_in_a_pause_gives_no_stale_answer() {
 
 #[test]
 fn a_commit_that_a_hung_controller_holds_keeps_nobody_from_other_files() {
-    known_bug("bug-a-hung-controller-held-up-bystanders", "the bystander waited", || {
+    known_bug("a-hung-controller-held-up-bystanders", "the bystander waited", || {
         let plan = Plan { slots: Some(4), journal_bytes: Some(4 * MIB) };
         on_array(2, 1, plan, 256 * MIB, async |rig| {
             let (writer, bystander) = (rig.mount().await, rig.mount().await);
@@ -64,7 +64,7 @@ fn a_commit_that_a_hung_controller_holds_keeps_nobody_from_other_files() {
 
 #[test]
 fn a_checkpoints_write_that_a_hung_controller_holds_keeps_nobody_from_other_files() {
-    known_bug("bug-a-hung-controller-held-up-bystanders", "the bystander waited", || {
+    known_bug("a-hung-controller-held-up-bystanders", "the bystander waited", || {
         let plan = Plan { slots: Some(4), journal_bytes: Some(4 * MIB) };
         on_array(2, 1, plan, 256 * MIB, async |rig| {
             let (writer, bystander) = (rig.mount().await, rig.mount().await);
@@ -90,7 +90,7 @@ fn a_checkpoints_write_that_a_hung_controller_holds_keeps_nobody_from_other_file
 
 #[test]
 fn a_file_can_be_written_anywhere_though_the_edge_of_its_hole_went_bad_during_the_punch() {
-    known_bug("bug-a-hole-with-a-bad-edge-stops-its-file", "the write failed", || {
+    known_bug("a-hole-with-a-bad-edge-stops-its-file", "the write failed", || {
         with_a_hole_that_cannot_be_finished(async |node, file, _| {
             let write =
                 node.run(async move |fs| fs.write(&fs.open(file).await?.0, WriteAt::Offset(0), b"new").await);

@@ -289,7 +289,7 @@ fn a_crash_undoes_an_extension_and_leaves_the_space_that_was_set_aside_for_it() 
 /// The inode is edited to be as a crash leaves it, since a replay would bring the dead node's blocks along.
 #[test]
 fn an_undone_extension_leaves_the_space_set_aside_though_the_leaf_and_the_volume_are_full() {
-    allmend_env::known_bug("bug-a-crash-took-back-space-set-aside", "the space is gone", || {
+    allmend_env::known_bug("a-crash-took-back-space-set-aside", "the space is gone", || {
         on_volume(256 * MIB, async |rig| {
             let node = rig.mount().await;
             let make = async |fs: &Fs| {

@@ -339,11 +339,9 @@ fn a_node_is_recovered_though_the_full_disk_has_cached_what_it_has_no_room_for()
 
 #[test]
 fn a_node_is_recovered_though_the_full_disk_has_cached_more_than_the_survivors_reserves() {
-    allmend_env::known_bug(
-        "bug-a-full-disk-that-cannot-flush-stops-recovery",
-        "nothing waits for long",
-        || recover_behind_refused_writes(256),
-    );
+    allmend_env::known_bug("a-full-disk-that-cannot-flush-stops-recovery", "nothing waits for long", || {
+        recover_behind_refused_writes(256)
+    });
 }
 
 #[test]

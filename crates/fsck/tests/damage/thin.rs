@@ -77,7 +77,7 @@ fn an_unfinished_repair_stays_marked_without_storage_and_takes_that_of_the_journ
 
 #[test]
 fn a_repair_that_had_to_mend_a_slot_and_then_runs_out_of_storage_leaves_a_volume_that_mounts() {
-    allmend_env::known_bug("bug-a-repair-on-a-full-thin-disk-locked-the-volume", "UnfinishedRepair", || {
+    allmend_env::known_bug("a-repair-on-a-full-thin-disk-locked-the-volume", "UnfinishedRepair", || {
         Specimen::with(Image::unmounted(), 0, async |specimen| {
             plant(specimen);
             specimen.flip_bit(specimen.superblock().control_offset(Slot(0)) + 30);

@@ -77,7 +77,7 @@ fn nor_does_it_move_a_head_that_gives_the_volume_to_another_tool() {
 
 #[test]
 fn a_repair_gets_back_a_volume_whose_dead_nodes_control_sector_cannot_be_written() {
-    allmend_env::known_bug("bug-an-unwritable-sector-locked-the-volume", "the repair fails", || {
+    allmend_env::known_bug("an-unwritable-sector-locked-the-volume", "the repair fails", || {
         Specimen::with(Image::crashed(), 0, async |specimen| {
             let offset = specimen.superblock().control_offset(slots::open_journal(specimen).0);
             assert!(is_repaired_without(specimen, offset).await, "the repair fails");

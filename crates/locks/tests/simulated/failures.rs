@@ -225,7 +225,7 @@ fn many_nodes_can_join_at_once() {
 
 #[test]
 fn the_death_of_three_keepers_holds_up_no_lock_that_they_never_held() {
-    allmend_env::known_bug("bug-three-dead-keepers-stall-untouched-locks", "untouched locks wait", || {
+    allmend_env::known_bug("three-dead-keepers-stall-untouched-locks", "untouched locks wait", || {
         story(6, async |farm, nodes| {
             let doomed = keepers(farm, 0);
             let (dead, alive): (Vec<_>, Vec<_>) =

@@ -38,7 +38,7 @@ pub const FIRST_MODE: u32 = 0o777;
 const LATE_SIZE: &str =
     "excepted: a mapping or a splice went by the kernel just after a change was abandoned";
 
-/// See `journal/bug-new-owner-cannot-set-an-acl.md`.
+/// See `journal/bugs/new-owner-cannot-set-an-acl.md`.
 const DEAD_OWNER: &str = "excepted: a dead mount's kernel said EPERM to a change through a descriptor";
 
 const SECTOR: u64 = 512;
@@ -48,8 +48,8 @@ const SECTOR: u64 = 512;
 /// `splits_reads` on, and `stalls` keeps threads off the processor for longer than a node waits for them.
 // All five are off, so that a campaign draws every kind of program and kernel, and fails only for what can be
 // mended. Turn `hot`, `new` and `stalls` on after a change of `fuse/src/cache`: together they failed 2 seeds of
-// 1,500 for `journal/bug-a-thread-that-runs-late-undoes-news.md`. Turn `newest` on for code that needs that kernel,
-// and `splits` to see `journal/bug-reads-gave-zeros-past-the-end.md`. What each gains alone was not measured.
+// 1,500 for `journal/bugs/a-thread-that-runs-late-undoes-news.md`. Turn `newest` on for code that needs that kernel,
+// and `splits` to see `journal/bugs/reads-gave-zeros-past-the-end.md`. What each gains alone was not measured.
 pub fn is_asked(word: &str) -> bool {
     static WORDS: std::sync::LazyLock<String> =
         std::sync::LazyLock::new(|| std::env::var("ALLMEND_SIM").unwrap_or_default());

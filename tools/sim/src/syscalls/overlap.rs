@@ -73,7 +73,7 @@ pub fn allowance(part: &Part, changes: &[&Part]) -> (Moment, Vec<Tick>) {
 }
 
 /// The allowance for a kernel that has refused a user a change through a descriptor, without asking, and that may have
-/// missed a `chown` to that very user (`journal/bug-new-owner-cannot-set-an-acl.md`). It must show every other such `chown`.
+/// missed a `chown` to that very user (`journal/bugs/new-owner-cannot-set-an-acl.md`). It must show every other such `chown`.
 fn old_owner(part: &Part, changes: &[&Part]) -> Option<(Moment, Vec<Tick>)> {
     let Op::Rights(_, rights::Op(Act::Disowns { by }, _)) = part.event.op else { return None };
     let began = part.event.began.tick;

@@ -63,11 +63,11 @@ pub enum Fault {
     Fence,
     /// as `full`, but by preallocation from every node at once, and so for a volume of any size
     // It found `ENOSPC` from writes into space that was set aside. Off, since most writes fail while the volume
-    // is full. Turn it on after a change of allocation. See `journal/full-preallocation.md`.
+    // is full. Turn it on after a change of allocation. See `journal/decisions/full-preallocation.md`.
     Brim,
     /// enlarge the disk and grow the volume, while nodes, the disk or the command are killed
     // It tests growing under faults; what it alone finds was not measured. Off, since it changes the size that was
-    // asked for. Turn it on after a change of the geometry. See `journal/growing.md`.
+    // asked for. Turn it on after a change of the geometry. See `journal/decisions/growing.md`.
     Grow,
     /// kill, hang or demote one of the disk's controllers, which may lose its registrations
     Failover,

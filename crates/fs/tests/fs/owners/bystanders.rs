@@ -84,7 +84,7 @@ fn a_move_that_waits_for_a_silent_owner_holds_up_no_change_of_other_names() {
 
 #[test]
 fn a_move_that_waits_for_a_silent_owner_holds_up_no_listing_of_the_other_directory() {
-    known_bug("bug-silent-owner-freezes-another-directory", "the bystander waited", || {
+    known_bug("silent-owner-freezes-another-directory", "the bystander waited", || {
         beside_a_move(async |fs, project| _ = fs.list(project, 0, |_| true).await.unwrap());
     });
 }

@@ -369,7 +369,7 @@ fn no_name_that_was_looked_up_comes_or_goes_just_after_its_asker_has_lost_power(
 
 #[test]
 fn no_directory_gets_a_new_time_just_after_an_asker_has_lost_power() {
-    known_bug("bug-failed-call-of-a-dead-node-can-land-late", "it appeared", || {
+    known_bug("failed-call-of-a-dead-node-can-land-late", "it appeared", || {
         after_a_loss_of_power(0, async |fs, dir| fs.getattr(dir).await.unwrap().modified);
     });
 }

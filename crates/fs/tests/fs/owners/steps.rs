@@ -102,7 +102,7 @@ fn a_rename_between_directories_happens_once_whatever_fails() {
 
 fn strike_each_step(changes: &[Change]) {
     // It gains every fault at every step; how much more that finds was not measured. Off, to keep CI short. Turn it
-    // on after a change of `names/owner`. The journal has no entry on the switch, and `journal/directory-owners.md`
+    // on after a change of `names/owner`. The journal has no entry on the switch, and `journal/decisions/directory-owners.md`
     // on the steps.
     let is_long = std::env::var_os("ALLMEND_TEST_LONG").is_some();
     for (number, &change) in changes.iter().enumerate() {

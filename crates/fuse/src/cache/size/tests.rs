@@ -216,7 +216,7 @@ fn the_size_is_in_doubt_once_a_writer_has_woken_that_slept_for_seconds() {
 
 #[test]
 fn the_size_is_in_doubt_at_the_very_moment_when_such_a_writer_wakes() {
-    allmend_env::known_bug("bug-a-writer-woke-and-raised-the-size-unseen", "it passes for exact", || {
+    allmend_env::known_bug("a-writer-woke-and-raised-the-size-unseen", "it passes for exact", || {
         expect_doubt(Duration::ZERO);
     });
 }
@@ -277,7 +277,7 @@ fn a_thread_that_is_starved_by_its_priority_holds_nobody_up_for_long() {
 
 #[test]
 fn a_thread_that_is_starved_whatever_its_priority_holds_nobody_up_for_long() {
-    allmend_env::known_bug("bug-a-starved-job-holds-up-a-file", "it is still waited for", || {
+    allmend_env::known_bug("a-starved-job-holds-up-a-file", "it is still waited for", || {
         assert_eq!(gets_past_a_starved_thread(false), [true; 2], "it is still waited for");
     });
 }
@@ -357,36 +357,29 @@ fn a_truncate_does_not_wait_for_a_thread_that_sleeps_on_a_page_which_waits_for_t
 
 #[test]
 fn a_mapped_page_is_filled_though_an_allocation_has_overtaken_the_thread_that_sleeps_on_it() {
-    allmend_env::known_bug(
-        "bug-fill-waits-for-a-truncate-that-waits-for-it",
-        "each waits for the other",
-        || {
-            play(async |kernel, cache, inode| {
-                let _mapper = cache.add_mapper(&inode.file).await;
-                // A late writer has raised the size again behind the thread that lowered it.
-                cache.lowered_by(inode, 0, OWN);
-                cache.extended_by(inode, 8704, 7);
-                cache.receipts.heard_from(7);
-                kernel.size.set(8704);
-                let (_fill, _allocating) = (cache.begin_fill(inode, 0..4096, 1), inode.size.allocating());
-                let fill = async {
-                    loop {
-                        cache.approach(inode, 0, true).await;
-                    }
-                };
-                tokio::select! {
-                    _ = fill => {}
-                    () = cache.outlast_truncators(&inode.file) => {}
+    allmend_env::known_bug("fill-waits-for-a-truncate-that-waits-for-it", "each waits for the other", || {
+        play(async |kernel, cache, inode| {
+            let _mapper = cache.add_mapper(&inode.file).await;
+            // A late writer has raised the size again behind the thread that lowered it.
+            cache.lowered_by(inode, 0, OWN);
+            cache.extended_by(inode, 8704, 7);
+            cache.receipts.heard_from(7);
+            kernel.size.set(8704);
+            let (_fill, _allocating) = (cache.begin_fill(inode, 0..4096, 1), inode.size.allocating());
+            let fill = async {
+                loop {
+                    cache.approach(inode, 0, true).await;
                 }
-                // The allocation has now extended the file over the page.
-                sleep(EFFORT_MAX).await;
-                assert!(
-                    !cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()),
-                    "each waits for the other"
-                );
-            });
-        },
-    );
+            };
+            tokio::select! {
+                _ = fill => {}
+                () = cache.outlast_truncators(&inode.file) => {}
+            }
+            // The allocation has now extended the file over the page.
+            sleep(EFFORT_MAX).await;
+            assert!(!cache.would_be_spoilt(inode, &(0..4096), &[0; 4096], now()), "each waits for the other");
+        });
+    });
 }
 
 #[test]

@@ -1,35 +1,0 @@
-# A seek on a node that was leaving found an end at 2^62
-
-**Fixed in part.**
-
-## How it showed
-
-In the check of the promises, `lseek(SEEK_END)` once returned 2^62 on a node that had just been sent `SIGTERM`. In 20 aimed leaves, 4 of 120 seekers saw it. No data was lost: a write there gets `ENOTCONN`.
-An independent tester then saw the same as a node was killed, in 5 of 47 kills beside seekers on a busy processor.
-
-## Cause
-
-A node that leaves [raises the sizes of its open files](bug-old-end-shows-after-a-leave.md), so that `sendfile` finds no old end. It did so as soon as its last reply had been sent. But a seek reads the kernel's size only when its thread next runs.
-After a kill the watchdog raises the sizes, and it knew of no seek.
-
-## Fix
-
-The node first waits for the seeks that it has answered, as it does before any other raise that they must not see.
-
-It also posts each such seek on the board that it shares with the watchdog, until its thread has run. The watchdog drops a file's pages at once, but waits for that thread before it raises the size. Other files do not wait.
-
-At first it waited 0.2 s for each seek from outside the node's PID namespace, however old. An independent tester showed that a few hundred of those left the old end for good. They now share one wait ([old_seeks_from_outside.py](../tests/known-bugs/bytes/old_seeks_from_outside.py)).
-
-## Cost
-
-Until that thread has run, `sendfile` on the dead mount finds the file's old end. That is usually some milliseconds, and 0.2 s for a caller from outside the node's PID namespace.
-
-## What is left
-
-The watchdog waits for 10 s at most, or a starved thread would leave `sendfile` the old end for ever.
-By reading, a seek that needs no request can see 2^62 too, if its thread loses the processor in the few instructions between the kernel's look at the timeout and its look at the size. The node never hears of that seek.
-
-## Test
-
-`while_a_node_leaves_no_seek_finds_the_size_that_hides_the_end` and `as_a_node_is_killed_no_seek_finds_the_size_that_hides_the_end`, in `crates/cli/tests/stale_pages.rs`. Without its fix the first failed in 2 of 3 runs.
-[seek_as_its_node_is_killed.py](../tests/known-bugs/bytes/seek_as_its_node_is_killed.py) is expected to fail with seekers that are starved.

@@ -1,0 +1,22 @@
+# A check went by a mode without its ACL
+
+## How it showed
+
+In a trial of [the kernel's checks](kernel-allows-without-asking.md), 23 of 32,304 opens that raced a change of ACL were refused, though both the old state and the new allowed them. `access` could also allow what neither did.
+
+## Cause
+
+`acl_permission_check` reads the mode, and then asks for the ACL. If another node has removed that meanwhile, it goes by the old mode alone, whose bits for the group were only a mask.
+
+## Fix
+
+If the mode has just changed and there is no ACL, a check is given the ACL that says what the present mode does. A program that reads the attribute is still told that there is none.
+The two send the same request, so the node looks at the caller's system call. Where it may not, the race remains, and the node's own check still refuses what it must.
+
+## Test
+
+`a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other`, in `crates/cli/tests/exactness/unasked.rs`.
+
+## Cost
+
+A look into `/proc` for each request for an ACL, for 0.2 s after a change of mode.

@@ -1,0 +1,29 @@
+# A plain write by a busy io_uring was refused
+
+Open while the file is growing.
+
+## How it showed
+
+One node extended a file. A program on another then overwrote some of the new bytes by io_uring, and reused the ring's entry before the write ran. All 600 such writes got `EIO`,
+however long after the extension. So did those through a second name of the file, on one node.
+
+## Cause
+
+A write at any size that the kernel has had since the last write [may be an append](append-by-flag-overwrote-appends.md), and only the ring's entry says whether it is.
+
+## Fix
+
+An append goes by the size at the time of its call. So a write is plain if the kernel's size was past its offset before its descriptor was opened, or a second before its request came.
+
+## Why there is no fix
+
+For the rest. `generic_write_checks_count` puts `i_size` in place of an append's offset, the request has no flag for it, and the entry is gone. To take such a write
+for a plain one would let an append overwrite another node's in silence.
+
+## Test
+
+`exactness::appends::a_busy_io_uring_can_overwrite_what_another_node_has_added_before`. For the rest, `…_what_another_node_is_adding` there.
+
+## Cost
+
+An append by flag whose entry has been reused, and whose request is [over a second late](a-thread-that-runs-late-undoes-news.md), is taken for a plain write.

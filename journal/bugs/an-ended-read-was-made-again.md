@@ -1,0 +1,24 @@
+# A read that had long ended was made again, over synced stores
+
+Open for a read that a worker makes, if a ring that has other work under way holds the old entry.
+
+## How it showed
+
+A program read into its mapping by io_uring, stored to the mapping, and called `msync`. It then read the same bytes into ordinary memory, by a second ring that reused the entry at once. The store was gone.
+
+## Cause
+
+The node [writes a read's bytes to the mapped file itself](read-into-a-mapping-was-lost.md), and took the first ring's old entry for the read that it was answering.
+
+## Fix
+
+A ring that has completed as much as was submitted is not believed while another is busy (`kernel/submissions.rs`). Most reads [need no entry](a-ring-was-not-seen.md) any more.
+
+## What was tried
+
+In a busy ring nothing marks an entry as ended: its completion carries only a number of the program's choosing, and is overwritten in turn. It still takes a second ring, or entries that are not used in order,
+for the old entry to outlast the new. To trust no entry would fail or lose every read by io_uring into a mapping that another node uses.
+
+## Test
+
+`exactness::mappings::a_read_that_has_ended_is_not_made_again_into_its_mapping`. For the rest, `…_though_its_ring_is_busy` there.

@@ -1,0 +1,35 @@
+# A caller from outside the node's container is refused what its groups allow
+
+**Open for capabilities.**
+
+## How it showed
+
+A process on the host that reaches a container's mount through `/proc/PID/root` got `EPERM` for a `chown` to one of its own groups, and `EACCES` for its team's files.
+The tests for this had counted the node's refusal to mount as a pass, and so had never run.
+
+## Cause
+
+A request from outside the node's PID namespace names no thread, so the node cannot read the caller's other groups. It refused whatever depends on them.
+
+## Fix
+
+[The kernel now checks first](kernel-allows-without-asking.md), and the node knows by what. If only one group has the right, a caller that has got this far is in that group. If only the others have it, he is in none
+(`Permissions::memberships_needed`). A `chown` to a new group shows the same. The node's check then runs on those facts.
+
+If several groups have the right, the verdict does not say which he is in. It then stands by itself, provided that the mode, the owner and the ACL under the lock are those that the kernel went by (`Caller::was_allowed`).
+
+## What was tried
+
+The same rule lets a capability to read, write or search count, but not for a file without an ACL whose mode or owner has changed: the kernel may have [read that mode without its ACL](a-check-went-by-a-mode-without-its-acl.md).
+It cannot show a capability to act as an owner. The kernel may have let the call through because it still took the caller for the owner, and the request does not say which.
+The node refuses a mount that would propagate out of its namespace, so it takes root to get there.
+
+## Test
+
+`a_callers_other_groups_count_wherever_it_runs` and `a_new_owner_is_obeyed_at_once`, in `crates/cli/tests/exactness/rights.rs`.
+Also `a_caller_outside_its_nodes_container_may_use_a_file_that_is_open_to_several_groups` and `so_he_may_a_directory_that_another_node_is_busy_in`.
+`a_caller_outside_its_nodes_container_may_act_as_an_owner_by_a_capability` there is expected to fail.
+
+## Cost
+
+Such a verdict cannot be forwarded to a directory's owner, so a call that would be takes the directory's lock instead.

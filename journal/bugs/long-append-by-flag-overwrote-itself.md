@@ -1,0 +1,27 @@
+# A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended
+
+## How it showed
+
+Two nodes appended with `RWF_APPEND`, 3 MiB or 600 small segments at a time: up to 40% of the bytes were lost. And a write with `RWF_NOAPPEND`
+went to the end of the file.
+
+## Cause
+
+The kernel sends such a call as several requests, each at the offset where it supposes that the last has ended. If the first had gone further on, the second was
+at [no size that the kernel had had](append-by-flag-overwrote-appends.md), and so passed for a plain write.
+
+The kernel does not pass `RWF_NOAPPEND` on either.
+
+## Fix
+
+The offset after a write that may have been an append counts as such a size. A write through `O_APPEND` has its caller's system call read, unless it is at the kernel's size.
+
+Left: the callers whose flags cannot be read, and an `RWF_NOAPPEND` at the very end of the file that another node's append overtakes.
+
+## Test
+
+`a_long_append_by_flag_does_not_overwrite_itself_or_another_nodes_append` and `a_write_that_asks_not_to_append_goes_to_its_offset`, in `exactness::appends`.
+
+## Cost
+
+An append that overlaps a change of size on another node looks into `/proc`.
