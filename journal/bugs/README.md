@@ -91,7 +91,7 @@ What it was, what found it, and why earlier tests had not.
 - **Names: a slow `stat` of a freed directory could push out what was known of the next one in its block,** whose kernel would then have missed a recall. Both are now kept, each under its whole id. Found by reading. Test: `directories_that_share_a_block_share_no_permissions_and_are_all_recalled`.
 - **Cluster: for 6 s after many nodes had mounted, one of them read the lobby hundreds of times a second.** It took the keys of those who were joining for strays, and watched the places that they had already left. A key is now watched only if it is unaccounted for in two rounds. Found by `an_idle_node_does_no_more_in_a_large_cluster_than_in_a_small_one` with `ALLMEND_SEEDS=100` (seeds 23, 25 and 59); its one usual seed has no round during the mounts.
 - **FUSE: `link` gave `ENOENT` a third time.** The kernel took one off a count that was true when told, but older than the name being removed ([kernel-races](../decisions/kernel-races.md)). Found by the fault test, in 3 runs of 92; the two earlier mends had no test. Test: `a_file_can_be_linked_to_while_another_of_its_names_is_being_removed`.
-- **FUSE: `ESTALE` reached a caller in three more ways:** after its retry had waited seconds for a lock in the kernel (found by the fault test), on a path that begins with a moved directory, and for a directory that was removed under both attempts (both found by reading). The fault test's paths all begin at the root. Tests: `crates/cli/tests/retrying.rs`.
+- **FUSE: `ESTALE` reached a caller in three more ways:** after its retry had waited seconds for a lock in the kernel (found by the fault test), on a path that begins with a moved directory, and for a directory that was removed under both attempts (both found by reading). The fault test's paths all begin at the root. Tests: `tests/coherence/retrying.rs`.
 - **FUSE: a former owner could `chmod` a file on a node that had not heard of the `chown`,** for ever if he had it open. It was documented as a limit of FUSE, and as lasting a lease; neither was so. Test: `a_former_owner_cannot_use_his_rights_where_the_kernel_has_not_heard_of_the_new_one`.
 - **The fault test's checker gave up on objects with many failed changes, and let a second shadow excuse a stale read** ([tangled-histories](../decisions/tangled-histories.md)). Found by the runs on 64 nodes; its toy file system has three. Tests: `blackouts_with_over_a_hundred_failed_changes_are_decided_either_way`, `the_search_agrees_with_one_that_tries_everything`.
 - **The simulation's search gave up on long runs of lost writes.** Found by 2 seeds in 200,000; its test had one stream of writes. Test: `two_streams_of_writes_over_each_other_may_be_lost_from_an_early_point`.

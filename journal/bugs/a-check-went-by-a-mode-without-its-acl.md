@@ -15,7 +15,7 @@ The two send the same request, so the node looks at the caller's system call. Wh
 
 ## Test
 
-`a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other`, in `crates/cli/tests/exactness/unasked.rs`.
+`a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other`, in `tests/exactness/unasked.rs`.
 
 ## Cost
 

@@ -22,4 +22,4 @@ In the two cases that are left, both calls send the very same requests. To guess
 
 ## Test
 
-`a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused` and the test after it, in `crates/cli/tests/exactness/rare_calls.rs`. There, `a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its_caller` is expected to fail.
+`a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused` and the test after it, in `tests/exactness/rare_calls.rs`. There, `a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its_caller` is expected to fail.

@@ -16,4 +16,4 @@ that read failed, the caller counted as one whose rings cannot be seen, and its 
 
 ## Test
 
-`an_append_by_io_uring_goes_behind_another_nodes_though_its_program_is_closing_other_rings`, in `crates/cli/tests/exactness/appends.rs`.
+`an_append_by_io_uring_goes_behind_another_nodes_though_its_program_is_closing_other_rings`, in `tests/exactness/appends.rs`.

@@ -17,4 +17,4 @@ and the node follows the directory afterwards, so that no other node can keep a 
 
 ## Test
 
-`whoever_enters_a_directory_while_it_is_moved_is_too_late_or_has_the_new_parent`, in `crates/cli/tests/moving.rs`.
+`whoever_enters_a_directory_while_it_is_moved_is_too_late_or_has_the_new_parent`, in `tests/coherence/moving.rs`.

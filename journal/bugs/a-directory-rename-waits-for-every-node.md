@@ -17,7 +17,7 @@ The pin is taken in the background, so a node that has met the directory a momen
 
 ## Test
 
-`a_move_waits_only_for_the_nodes_that_have_touched_the_directory`, in `crates/cli/tests/moving.rs`.
+`a_move_waits_only_for_the_nodes_that_have_touched_the_directory`, in `tests/coherence/moving.rs`.
 
 ## Cost
 

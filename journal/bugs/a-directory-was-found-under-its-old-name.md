@@ -17,7 +17,7 @@ No dentry has a timeout. `cache/dentries.rs` has gone, with the code that sent c
 
 ## Test
 
-`every_walk_asks_for_every_directory_on_its_way`, in `crates/cli/tests/coherence/names.rs`. The planted bug `name-outlives-change` gives dentries a timeout again.
+`every_walk_asks_for_every_directory_on_its_way`, in `tests/coherence/names.rs`. The planted bug `name-outlives-change` gives dentries a timeout again.
 
 ## Cost
 

@@ -15,4 +15,4 @@ The root's id is fixed by the kernel, so its handle opens the root of any mount.
 
 ## Test
 
-`a_file_handle_from_another_mount_never_opens_another_file`, in `crates/cli/tests/extras.rs`.
+`a_file_handle_from_another_mount_never_opens_another_file`, in `tests/posix/extras.rs`.

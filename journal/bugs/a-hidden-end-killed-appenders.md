@@ -19,4 +19,4 @@ And `filemap_splice_read` reads the size after it has taken the last page, so a 
 
 ## Test
 
-`a_pause_leaves_the_size_of_an_open_file_alone`, in `crates/cli/tests/stale_pages.rs`.
+`a_pause_leaves_the_size_of_an_open_file_alone`, in `tests/coherence/stale_pages.rs`.

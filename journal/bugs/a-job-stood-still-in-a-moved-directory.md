@@ -21,7 +21,7 @@ Where something is mounted in its way, the node's walk goes on in a private copy
 
 ## Test
 
-In `crates/cli/tests/moving.rs`: `a_job_works_on_in_a_directory_that_its_node_has_yet_to_follow`, `no_symbolic_link_leads_to_the_old_parent`, `a_directory_is_followed_although_something_is_mounted_on_its_way`
+In `tests/coherence/moving.rs`: `a_job_works_on_in_a_directory_that_its_node_has_yet_to_follow`, `no_symbolic_link_leads_to_the_old_parent`, `a_directory_is_followed_although_something_is_mounted_on_its_way`
 and `a_call_that_waits_for_its_directory_to_be_followed_gives_way_to_a_rename_that_hinders_that`.
 
 ## Cost

@@ -18,7 +18,7 @@ From 0.4 s after the change it waits for no other node, and the telling goes on 
 
 ## Test
 
-`a_killed_chown_has_reached_its_own_kernel_when_it_is_reaped` and `every_kernel_hears_of_a_truncate_that_a_kill_has_stopped_half_way`, in `crates/cli/tests/killing.rs`, and `--kills all`.
+`a_killed_chown_has_reached_its_own_kernel_when_it_is_reaped` and `every_kernel_hears_of_a_truncate_that_a_kill_has_stopped_half_way`, in `tests/recovery/killing.rs`, and `--kills all`.
 
 ## Cost
 

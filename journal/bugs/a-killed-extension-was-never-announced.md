@@ -14,4 +14,4 @@ After an abandoned change of a file's contents, the node announces its size unle
 
 ## Test
 
-`other_nodes_hear_of_an_extension_whose_call_was_killed_before_its_end`, in `crates/cli/tests/killing.rs`.
+`other_nodes_hear_of_an_extension_whose_call_was_killed_before_its_end`, in `tests/recovery/killing.rs`.

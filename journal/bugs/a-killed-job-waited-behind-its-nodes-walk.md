@@ -18,7 +18,7 @@ An abandoned lookup no longer gives a name to any inode.
 
 ## Test
 
-`a_job_can_be_killed_behind_a_walk_of_its_nodes_own`, in `crates/cli/tests/killing.rs`. When a killed job does not end, the tests there now print where every job and node waits.
+`a_job_can_be_killed_behind_a_walk_of_its_nodes_own`, in `tests/recovery/killing.rs`. When a killed job does not end, the tests there now print where every job and node waits.
 
 ## Cost
 

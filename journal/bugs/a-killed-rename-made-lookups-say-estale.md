@@ -15,4 +15,4 @@ The node's record of names follows what the kernel was told. A rename that was a
 
 ## Test
 
-`a_directory_whose_rename_was_killed_is_found_under_its_new_name`, in `crates/cli/tests/killing.rs`.
+`a_directory_whose_rename_was_killed_is_found_under_its_new_name`, in `tests/recovery/killing.rs`.

@@ -15,4 +15,4 @@ The node notes the fetch in the same turn as it replies (`note_fetch`), and does
 
 ## Test
 
-`a_lookup_that_is_answered_late_leaves_no_directory_in_a_place_that_it_has_left`, in `crates/cli/tests/moving.rs`.
+`a_lookup_that_is_answered_late_leaves_no_directory_in_a_place_that_it_has_left`, in `tests/coherence/moving.rs`.

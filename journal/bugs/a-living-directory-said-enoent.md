@@ -18,4 +18,4 @@ goes by those. It guesses only for threads outside its PID namespace, which it c
 ## Test
 
 `a_directory_that_is_exchanged_from_under_an_rmdir_stays_alive_whatever_other_threads_have_found` and `a_directory_that_is_moved_from_under_a_rename_of_files_stays_alive`,
-in `crates/cli/tests/removing.rs`.
+in `tests/coherence/removing.rs`.

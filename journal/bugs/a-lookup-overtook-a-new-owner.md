@@ -14,7 +14,7 @@ Such a lookup waits for that too, with the same patience (`if_given_away`, in `f
 
 ## Test
 
-`the_owner_of_a_withheld_file_is_obeyed_while_the_kernel_is_being_told_of_him`, in `crates/cli/tests/permissions.rs`.
+`the_owner_of_a_withheld_file_is_obeyed_while_the_kernel_is_being_told_of_him`, in `tests/rights/permissions.rs`.
 
 ## Cost
 

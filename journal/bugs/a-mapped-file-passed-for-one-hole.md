@@ -15,7 +15,7 @@ The kernel keeps no attributes of a file that is all hole, since a fault and a s
 
 ## Test
 
-`a_file_that_was_filled_through_a_mapping_does_not_pass_for_one_hole`, in `crates/cli/tests/exactness/saving.rs`.
+`a_file_that_was_filled_through_a_mapping_does_not_pass_for_one_hole`, in `tests/exactness/saving.rs`.
 
 ## Cost
 

@@ -20,7 +20,7 @@ That was not enough for [a slow node](a-slow-node-follows-a-moved-directory-late
 
 ## Test
 
-`crates/cli/tests/moving.rs`. The simulator's kernels follow too.
+`tests/coherence/moving.rs`. The simulator's kernels follow too.
 
 ## Cost
 

@@ -15,4 +15,4 @@ It tries again for as long as the directory that it follows exists and is in use
 
 ## Test
 
-`a_directory_is_followed_although_its_new_parent_is_moved_while_the_node_looks_for_that`, in `crates/cli/tests/moving.rs`.
+`a_directory_is_followed_although_its_new_parent_is_moved_while_the_node_looks_for_that`, in `tests/coherence/moving.rs`.

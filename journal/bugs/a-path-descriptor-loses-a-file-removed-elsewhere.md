@@ -23,4 +23,4 @@ It also needs Linux 6.18, costs the kernel its inode of every file that another 
 
 ## Test
 
-`a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes` and `an_open_fifo_can_be_changed_after_another_node_has_removed_it`, in `crates/cli/tests/removing.rs`, are expected to fail.
+`a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes` and `an_open_fifo_can_be_changed_after_another_node_has_removed_it`, in `tests/coherence/removing.rs`, are expected to fail.

@@ -17,4 +17,4 @@ A rename is not sent back if its new source would be refused just like the old (
 
 ## Test
 
-`a_directory_that_was_in_the_way_of_a_rename_whose_source_was_replaced_has_a_path_for_who_enters_it`, in `crates/cli/tests/renaming.rs`.
+`a_directory_that_was_in_the_way_of_a_rename_whose_source_was_replaced_has_a_path_for_who_enters_it`, in `tests/coherence/renaming.rs`.

@@ -17,7 +17,7 @@ A second tester started two mounts of one directory. The loser lay in wait, and 
 
 ## Test
 
-`a_mount_waits_for_the_port_of_a_node_that_is_still_leaving` in `crates/cli/tests/mounting.rs`.
+`a_mount_waits_for_the_port_of_a_node_that_is_still_leaving` in `tests/commands/mounting.rs`.
 
 ## Cost
 

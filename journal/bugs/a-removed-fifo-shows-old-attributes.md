@@ -21,7 +21,7 @@ Keeping every such inode [made `unlink` say `ENOSPC`](a-path-descriptor-loses-a-
 
 ## Test
 
-In `crates/cli/tests/removing.rs`, `a_file_that_was_freed_under_a_descriptor_shows_what_another_node_made_of_it_before_it_removed_it` passes, and
+In `tests/coherence/removing.rs`, `a_file_that_was_freed_under_a_descriptor_shows_what_another_node_made_of_it_before_it_removed_it` passes, and
 `an_open_fifo_shows_the_time_that_a_node_set_before_it_removed_it_and_died` is expected to fail.
 
 ## Cost

@@ -18,7 +18,7 @@ A FIFO or a working directory that another node removes sends no request, and is
 
 ## Test
 
-`a_removed_directory_stays_while_it_is_open_or_its_remover_s_kernel_uses_it` in `crates/cli/tests/removing.rs`, and `an_open_directory_is_left_to_its_owner_and_is_kept_once_that_has_removed_it` in `crates/fs/tests/fs/ledger.rs`.
+`a_removed_directory_stays_while_it_is_open_or_its_remover_s_kernel_uses_it` in `tests/coherence/removing.rs`, and `an_open_directory_is_left_to_its_owner_and_is_kept_once_that_has_removed_it` in `crates/fs/tests/fs/ledger.rs`.
 
 ## Cost
 

@@ -18,4 +18,4 @@ The node is asked only for the two lookups and the directory's permissions, and 
 
 ## Test
 
-`a_rename_of_one_link_onto_another_needs_no_right`, in `crates/cli/tests/exactness/rare_calls.rs`, is expected to fail.
+`a_rename_of_one_link_onto_another_needs_no_right`, in `tests/exactness/rare_calls.rs`, is expected to fail.

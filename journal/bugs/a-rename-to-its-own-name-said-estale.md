@@ -16,7 +16,7 @@ Those names are told apart by their directories, and not by the kernel's inodes 
 
 ## Test
 
-`a_directory_is_renamed_to_its_own_name_whichever_inode_of_its_parent_each_path_finds`, in `crates/cli/tests/retrying.rs`.
+`a_directory_is_renamed_to_its_own_name_whichever_inode_of_its_parent_each_path_finds`, in `tests/coherence/retrying.rs`.
 
 ## Cost
 

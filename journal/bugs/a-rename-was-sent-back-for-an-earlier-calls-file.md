@@ -18,4 +18,4 @@ The two names must be those with which the call's paths end (`fuse/src/calls/ref
 
 ## Test
 
-In `crates/cli/tests/renaming.rs`, `a_rename_is_not_sent_back_for_a_file_that_an_earlier_call_has_looked_at` and `a_rename_keeps_its_second_try_though_a_file_that_an_earlier_call_has_looked_at_is_gone`.
+In `tests/coherence/renaming.rs`, `a_rename_is_not_sent_back_for_a_file_that_an_earlier_call_has_looked_at` and `a_rename_keeps_its_second_try_though_a_file_that_an_earlier_call_has_looked_at_is_gone`.

@@ -31,5 +31,5 @@ By reading, a seek that needs no request can see 2^62 too, if its thread loses t
 
 ## Test
 
-`while_a_node_leaves_no_seek_finds_the_size_that_hides_the_end` and `as_a_node_is_killed_no_seek_finds_the_size_that_hides_the_end`, in `crates/cli/tests/stale_pages.rs`. Without its fix the first failed in 2 of 3 runs.
+`while_a_node_leaves_no_seek_finds_the_size_that_hides_the_end` and `as_a_node_is_killed_no_seek_finds_the_size_that_hides_the_end`, in `tests/coherence/stale_pages.rs`. Without its fix the first failed in 2 of 3 runs.
 [seek_as_its_node_is_killed.py](../../tests/known-bugs/bytes/seek_as_its_node_is_killed.py) is expected to fail with seekers that are starved.

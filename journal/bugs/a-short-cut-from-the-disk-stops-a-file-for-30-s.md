@@ -21,5 +21,5 @@ If the file gets new bytes in that page before the fill has the lock again, the 
 
 ## Test
 
-`a_lock_that_has_gone_void_is_given_up_though_a_truncator_sleeps_on_a_page`, in `crates/cli/tests/stale_pages.rs`. Without the fix the file stops for 30.0 s.
+`a_lock_that_has_gone_void_is_given_up_though_a_truncator_sleeps_on_a_page`, in `tests/coherence/stale_pages.rs`. Without the fix the file stops for 30.0 s.
 `tests/promises/check.py DIR --nodes 4 --jobs saves --faults disk-cut --calm 0.3` showed it in one cut of 314.

@@ -14,4 +14,4 @@ The groups are searched first. A checkpoint is forced only if they have too litt
 
 ## Test
 
-The tests in `crates/cli/tests/recovery/full_journal.rs`.
+The tests in `tests/recovery/full_journal.rs`.

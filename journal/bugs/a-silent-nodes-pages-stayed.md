@@ -19,7 +19,7 @@ The systemd unit no longer kills the watchdog as soon as the node has gone. [Som
 
 ## Test
 
-`crates/cli/tests/stale_pages.rs`.
+`tests/coherence/stale_pages.rs`.
 
 ## Cost
 

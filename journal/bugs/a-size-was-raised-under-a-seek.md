@@ -18,6 +18,6 @@ An announcement looks for seeks once more just before it raises the size.
 
 ## Test
 
-`a_seek_that_waits_for_a_new_mode_finds_no_end_that_a_crash_takes_back`, in `crates/cli/tests/stale_pages.rs`, and
+`a_seek_that_waits_for_a_new_mode_finds_no_end_that_a_crash_takes_back`, in `tests/coherence/stale_pages.rs`, and
 `an_old_announcement_also_waits_for_a_seek_that_is_answered_while_it_waits`, in `crates/fuse/src/cache/size/tests.rs`.
 The two seeds repeat only on `e2fdc14`, and were not run with the fix.

@@ -25,7 +25,7 @@ A call may hold a lock that following takes. So after 0.1 s it [goes on if it wa
 
 ## Test
 
-In `crates/cli/tests/moving.rs`: `a_directory_has_its_new_parent_when_the_move_returns_however_slow_its_node_is`, `a_directory_that_has_left_the_mounted_subtree_…`, `a_directory_has_a_path_at_every_moment_of_its_move`,
+In `tests/coherence/moving.rs`: `a_directory_has_its_new_parent_when_the_move_returns_however_slow_its_node_is`, `a_directory_that_has_left_the_mounted_subtree_…`, `a_directory_has_a_path_at_every_moment_of_its_move`,
 `a_directory_is_followed_although_its_mover_dies_…`, `a_look_at_the_old_name_…` and `whoever_enters_a_directory_before_its_node_has_followed_…`.
 
 ## Cost

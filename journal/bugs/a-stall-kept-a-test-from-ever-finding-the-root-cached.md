@@ -15,4 +15,4 @@ Each try begins with a `stat` that is not counted. The limits are the same.
 
 ## Test
 
-That one, in `crates/cli/tests/costs.rs`. It now passes with the pause too.
+That one, in `tests/costs.rs`. It now passes with the pause too.

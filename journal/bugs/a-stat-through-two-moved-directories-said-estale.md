@@ -17,4 +17,4 @@ The node forgets that once the directory has been followed, which can be between
 
 ## Test
 
-`a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both_dentries_in_place` and `a_path_leads_through_two_moved_directories_though_the_first_is_followed_between_its_walks`, in `crates/cli/tests/moving.rs`.
+`a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both_dentries_in_place` and `a_path_leads_through_two_moved_directories_though_the_first_is_followed_between_its_walks`, in `tests/coherence/moving.rs`.

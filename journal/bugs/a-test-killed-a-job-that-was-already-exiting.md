@@ -15,4 +15,4 @@ The test holds the other node's handoffs until it has killed the jobs.
 
 ## Test
 
-That one, in `crates/cli/tests/killing.rs`. It now passes with the pause too.
+That one, in `tests/recovery/killing.rs`. It now passes with the pause too.

@@ -13,7 +13,7 @@ The logs were lost because the harness prints a test's output only when it ends,
 ## Fix
 The test stops the sleeper only once no other node turns to it for a name in the root. Its load, limits and assertions are as they were.
 
-When a farm's time is up, or the program gets `SIGTERM`, the logs and the kernel stacks of the waiting threads go straight to the standard error (`crates/cli/tests/common/hangs.rs`).
+When a farm's time is up, or the program gets `SIGTERM`, the logs and the kernel stacks of the waiting threads go straight to the standard error (`tests/common/hangs.rs`).
 
 ## Test
 The same test.

@@ -27,7 +27,7 @@ Only calls that send no further request are let through: the node checks the oth
 
 ## Test
 
-`an_ordinary_users_mount_goes_by_the_mode_that_another_node_has_set`, in `crates/cli/tests/installing.rs`.
+`an_ordinary_users_mount_goes_by_the_mode_that_another_node_has_set`, in `tests/commands/installing.rs`.
 Also `so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace`. `and_even_if_that_programs_request_is_a_second_on_its_way` there is expected to fail.
 
 ## Cost

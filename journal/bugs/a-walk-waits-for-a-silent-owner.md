@@ -29,7 +29,7 @@ The path of a `stat` does not show whether a directory is its end: a symbolic li
 
 ## Test
 
-`crates/cli/tests/walking.rs`, where `nor_does_it_wait_for_a_node_that_has_only_just_changed_that_directory` is expected to fail.
+`tests/recovery/walking.rs`, where `nor_does_it_wait_for_a_node_that_has_only_just_changed_that_directory` is expected to fail.
 One test there covers its callers' stacks, as they are hidden from an ordinary user's node.
 `the_starving_wait_for_the_space_of_the_dead`, in `recovery/full_volume.rs`, lets a victim own the root again.
 

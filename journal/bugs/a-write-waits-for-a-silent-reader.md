@@ -27,4 +27,4 @@ But a node opens and closes a file that it holds shared without a word to anybod
 
 ## Test
 
-`a_write_waits_for_a_paused_reader_no_longer_than_a_chmod_does`, in `crates/cli/tests/open_bugs.rs`, is expected to fail.
+`a_write_waits_for_a_paused_reader_no_longer_than_a_chmod_does`, in `tests/open_bugs.rs`, is expected to fail.

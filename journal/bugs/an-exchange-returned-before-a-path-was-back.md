@@ -2,7 +2,7 @@
 
 ## How it showed
 
-`a_directory_follows_those_above_it_…` in `crates/cli/tests/moving.rs` failed in 4% of its runs on a loaded machine. Just after `RENAME_EXCHANGE` had returned, a directory that was open
+`a_directory_follows_those_above_it_…` in `tests/coherence/moving.rs` failed in 4% of its runs on a loaded machine. Just after `RENAME_EXCHANGE` had returned, a directory that was open
 on another node had the path `x/y (deleted)`, so `getcwd` would have failed there. The path came back a moment later.
 
 ## Cause
@@ -22,7 +22,7 @@ A node that is itself waiting in a rename answers at once, as before.
 
 ## Test
 
-`both_directories_have_their_paths_when_an_exchange_returns` and `a_node_that_has_only_hidden_a_directory_does_not_confirm_its_move`, in `crates/cli/tests/moving.rs`.
+`both_directories_have_their_paths_when_an_exchange_returns` and `a_node_that_has_only_hidden_a_directory_does_not_confirm_its_move`, in `tests/coherence/moving.rs`.
 
 ## Cost
 

@@ -14,7 +14,7 @@ A `chmod` that clears a directory's sticky bit is told to the other nodes as a n
 
 ## Test
 
-`a_sticky_bit_that_another_node_has_cleared_protects_no_attribute`, in `crates/cli/tests/exactness/rare_calls.rs`.
+`a_sticky_bit_that_another_node_has_cleared_protects_no_attribute`, in `tests/exactness/rare_calls.rs`.
 
 ## Cost
 

@@ -16,7 +16,7 @@ A write that is not found there may fill a hole, and otherwise fails. This repla
 
 ## Test
 
-`an_append_by_io_uring_overwrites_nothing_though_a_ring_of_its_program_cannot_be_read`, in `crates/cli/tests/exactness/appends.rs`.
+`an_append_by_io_uring_overwrites_nothing_though_a_ring_of_its_program_cannot_be_read`, in `tests/exactness/appends.rs`.
 
 ## Cost
 

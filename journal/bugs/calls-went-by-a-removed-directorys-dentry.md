@@ -18,7 +18,7 @@ The last parent of a freed directory is known [as long as its attributes are](a-
 
 ## Test
 
-`a_directory_that_is_moved_and_removed_before_its_node_has_followed_does_not_lead_to_its_old_parent` and `a_directory_cannot_be_moved_into_one_that_another_node_has_removed_from_it`, in `crates/cli/tests/removing.rs`.
+`a_directory_that_is_moved_and_removed_before_its_node_has_followed_does_not_lead_to_its_old_parent` and `a_directory_cannot_be_moved_into_one_that_another_node_has_removed_from_it`, in `tests/coherence/removing.rs`.
 
 ## Cost
 

@@ -15,4 +15,4 @@ name is empty at the second try, shows it all the same: it was there during the 
 
 ## Test
 
-`a_create_goes_on_when_the_directory_that_was_in_its_way_has_gone_again` and `a_create_follows_the_link_that_was_in_its_way_rather_than_meet_another`, in `crates/cli/tests/retrying.rs`.
+`a_create_goes_on_when_the_directory_that_was_in_its_way_has_gone_again` and `a_create_follows_the_link_that_was_in_its_way_rather_than_meet_another`, in `tests/coherence/retrying.rs`.

@@ -11,4 +11,4 @@ The next `scripts/run` hung without a word.
 `up` finds every `allmend mount` of its disk on this machine, and has it leave before the disk stops. If `up` was killed and such a node is left, the next run says which process to end.
 
 ## Test
-`up_has_a_node_that_was_mounted_by_hand_leave_before_its_disk_goes` and `up_names_a_node_that_has_outlived_its_disk_and_does_not_wait_for_it`, in `crates/cli/tests/mounting.rs`.
+`up_has_a_node_that_was_mounted_by_hand_leave_before_its_disk_goes` and `up_names_a_node_that_has_outlived_its_disk_and_does_not_wait_for_it`, in `tests/commands/mounting.rs`.

@@ -30,7 +30,7 @@ In the simulator, 16 nodes that published into one directory then took over thre
 
 ## Test
 
-`a_call_that_a_forced_unmount_has_failed_changes_nothing_afterwards` and `a_killed_nodes_call_does_not_fail_while_a_directorys_owner_may_act_on_it`, in `crates/cli/tests/killing.rs`.
+`a_call_that_a_forced_unmount_has_failed_changes_nothing_afterwards` and `a_killed_nodes_call_does_not_fail_while_a_directorys_owner_may_act_on_it`, in `tests/recovery/killing.rs`.
 `crates/fs/tests/fs/owners/killing.rs` has askers that hang up, lose power and lose their mounts. There `no_name_appears_just_after_its_asker_has_lost_power` passes, and `no_directory_gets_a_new_time_just_after_an_asker_has_lost_power` is expected to fail.
 
 ## Cost

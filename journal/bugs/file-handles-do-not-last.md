@@ -18,4 +18,4 @@ Ids that last would have to be the files' own, one for all names. The kernel the
 
 ## Test
 
-`a_file_handle_opens_its_file_on_another_mount`, in `crates/cli/tests/extras.rs`, is expected to fail.
+`a_file_handle_opens_its_file_on_another_mount`, in `tests/posix/extras.rs`, is expected to fail.

@@ -14,4 +14,4 @@ A `read` no longer reads ahead, but a mapping, `sendfile` and `fadvise` do. So t
 
 ## Test
 
-`a_flock_ends_with_its_close_though_a_read_ahead_is_under_way`, in `crates/cli/tests/killing.rs`.
+`a_flock_ends_with_its_close_though_a_read_ahead_is_under_way`, in `tests/recovery/killing.rs`.

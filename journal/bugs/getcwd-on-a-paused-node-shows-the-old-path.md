@@ -30,4 +30,4 @@ wrong for a directory that has moved. If it goes, every job in one that has not 
 
 ## Test
 
-`a_node_that_is_paused_shows_no_old_path`, in `crates/cli/tests/moving.rs`, is expected to fail.
+`a_node_that_is_paused_shows_no_old_path`, in `tests/coherence/moving.rs`, is expected to fail.

@@ -25,7 +25,7 @@ What followed from it:
 
 ## Test
 
-`crates/cli/tests/exactness/unasked.rs`; `access.rs` beside it, which now excuses nothing; and in `crates/cli/tests/permissions.rs`, `nor_does_a_check_on_the_way_to_a_dot` and `a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another`.
+`tests/exactness/unasked.rs`; `access.rs` beside it, which now excuses nothing; and in `tests/rights/permissions.rs`, `nor_does_a_check_on_the_way_to_a_dot` and `a_file_that_is_being_written_on_one_node_obeys_a_change_of_mode_on_another`.
 
 ## Cost
 

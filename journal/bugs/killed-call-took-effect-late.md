@@ -21,7 +21,7 @@ Only what is *owed* commits later, and that finishes what is already decided, un
 ## Test
 
 `crates/fs/tests/fs/owners/killing.rs`: a withdrawal at the owner, across a broken connection, with an owner that dies, and with one of an older release; and the write.
-`crates/cli/tests/killing.rs` kills a removal on a real mount while its owner is stopped. `allmend-sim --syscalls --kills all` kills programs in every kind of call, under every fault.
+`tests/recovery/killing.rs` kills a removal on a real mount while its owner is stopped. `allmend-sim --syscalls --kills all` kills programs in every kind of call, under every fault.
 
 ## Cost
 

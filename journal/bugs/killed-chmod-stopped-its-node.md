@@ -14,4 +14,4 @@ Only a regular file's size and pages are seen to.
 
 ## Test
 
-`a_killed_chmod_of_a_directory_does_its_node_no_harm`, in `crates/cli/tests/killing.rs`, and `allmend-sim --syscalls --kills names`.
+`a_killed_chmod_of_a_directory_does_its_node_no_harm`, in `tests/recovery/killing.rs`, and `allmend-sim --syscalls --kills names`.

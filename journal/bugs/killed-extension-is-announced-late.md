@@ -33,7 +33,7 @@ the kernel's attributes could then give a size that the file does not have yet, 
 
 ## Test
 
-`a_killed_writer_waits_for_a_slow_node_to_hear_of_its_extension` and `a_killed_truncate_that_is_held_up_has_its_extension_announced`, in `crates/cli/tests/killing.rs`.
+`a_killed_writer_waits_for_a_slow_node_to_hear_of_its_extension` and `a_killed_truncate_that_is_held_up_has_its_extension_announced`, in `tests/recovery/killing.rs`.
 `a_killed_writers_extension_has_reached_every_kernel_when_it_is_reaped` there pauses the reader's node, and is expected to fail.
 For the owner, `a_killed_chown_reaches_its_own_kernel_while_the_files_lock_is_held_up`.
 

@@ -14,4 +14,4 @@ The `RELEASE` ends the locks itself.
 
 ## Test
 
-`a_killed_jobs_flock_ends_though_its_call_runs_on`, in `crates/cli/tests/killing.rs`.
+`a_killed_jobs_flock_ends_though_its_call_runs_on`, in `tests/recovery/killing.rs`.

@@ -23,8 +23,8 @@ On Linux 7.3 only the first remains, since a kill ends a drop's wait for dirty p
 
 ## Test
 
-`a_node_that_is_killed_in_its_own_walk_along_with_its_watchdog_really_exits`, in `crates/cli/tests/moving.rs`.
-`a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_waits_for_a_read_ahead`, in `crates/cli/tests/stale_pages.rs`.
+`a_node_that_is_killed_in_its_own_walk_along_with_its_watchdog_really_exits`, in `tests/coherence/moving.rs`.
+`a_node_that_is_killed_along_with_its_watchdog_exits_though_a_notification_waits_for_a_read_ahead`, in `tests/coherence/stale_pages.rs`.
 There, `a_node_that_is_killed_in_a_notification_along_with_its_watchdog_really_exits` has 16 readers, and is expected to fail, as it does more often than not.
 
 ## Cost

@@ -18,7 +18,7 @@ since the next reader may fill them. A first attempt left it there, and one run 
 
 ## Test
 
-`a_writer_can_be_killed_behind_the_read_ahead_of_a_job_that_has_ended`, in `crates/cli/tests/killing.rs`.
+`a_writer_can_be_killed_behind_the_read_ahead_of_a_job_that_has_ended`, in `tests/recovery/killing.rs`.
 
 ## Cost
 

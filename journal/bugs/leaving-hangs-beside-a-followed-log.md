@@ -16,4 +16,4 @@ A node that is leaving answers its own calls until its files are closed, and fai
 
 ## Test
 
-`a_node_leaves_though_a_job_follows_a_growing_log_by_sendfile`, in `crates/cli/tests/stale_pages.rs`.
+`a_node_leaves_though_a_job_follows_a_growing_log_by_sendfile`, in `tests/coherence/stale_pages.rs`.

@@ -17,4 +17,4 @@ the kernel still keeps the file system, and then exits with 1. The stores themse
 
 ## Test
 
-`a_store_whose_fault_is_answered_as_the_node_leaves_is_kept_or_fails` and `a_forced_unmount_that_may_have_lost_stores_is_no_clean_leave`, in `crates/cli/tests/mapping.rs`.
+`a_store_whose_fault_is_answered_as_the_node_leaves_is_kept_or_fails` and `a_forced_unmount_that_may_have_lost_stores_is_no_clean_leave`, in `tests/coherence/mapping.rs`.

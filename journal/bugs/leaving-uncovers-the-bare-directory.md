@@ -24,7 +24,7 @@ cannot be removed. The systemd unit sets such a flag.
 
 ## Test
 
-`a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory` and `the_bare_directory_can_be_removed_once…`, in `crates/cli/tests/mounting.rs`,
+`a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory` and `the_bare_directory_can_be_removed_once…`, in `tests/commands/mounting.rs`,
 and the two that use `with_a_spare_directory`. For the rest, `a_job_that_has_nothing_open_saves_nothing_in_the_bare_directory` there.
 
 ## Cost

@@ -24,7 +24,7 @@ Nor does either call in the root of a mount without file handles, unless the cal
 
 ## Test
 
-`a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to` and `an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to`, in `crates/cli/tests/renaming.rs`. The simulator no longer excuses the refusal.
+`a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to` and `an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to`, in `tests/coherence/renaming.rs`. The simulator no longer excuses the refusal.
 `so_can_one_that_only_a_path_descriptor_holds` is expected to fail.
 
 ## Cost

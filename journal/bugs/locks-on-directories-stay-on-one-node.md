@@ -17,4 +17,4 @@ that one table, and `init_special_inode` gives FIFOs and sockets the kernel's ow
 
 ## Test
 
-`a_lock_on_a_directory_excludes_other_nodes`, in `crates/cli/tests/open_bugs.rs`, is expected to fail.
+`a_lock_on_a_directory_excludes_other_nodes`, in `tests/open_bugs.rs`, is expected to fail.

@@ -29,8 +29,8 @@ The `chown` then waited for only a second. That run now passes, and the wait [ha
 
 ## Test
 
-`a_new_owner_sets_an_acl_through_an_old_descriptor` in `crates/cli/tests/exactness/unasked.rs`, and `a_new_owner_is_obeyed_at_once` in `rights.rs` beside it.
-In `crates/cli/tests/permissions.rs`: `a_file_that_is_given_away_while_it_is_being_opened_obeys_its_new_owner`, the two each that begin `a_chown_waits` and `the_owner_of_a_withheld`,
+`a_new_owner_sets_an_acl_through_an_old_descriptor` in `tests/exactness/unasked.rs`, and `a_new_owner_is_obeyed_at_once` in `rights.rs` beside it.
+In `tests/rights/permissions.rs`: `a_file_that_is_given_away_while_it_is_being_opened_obeys_its_new_owner`, the two each that begin `a_chown_waits` and `the_owner_of_a_withheld`,
 `a_directorys_new_owner_is_obeyed_through_an_old_descriptor` and `the_new_owner_of_a_withheld_file_may_take_it_out_of_a_sticky_directory`.
 `a_new_owner_is_obeyed_through_a_path_descriptor_once_its_node_has_heard_of_him` expects the refusal before that.
 Two more there are expected to fail: `a_new_owner_who_is_obeyed_on_one_node_is_obeyed_on_all`

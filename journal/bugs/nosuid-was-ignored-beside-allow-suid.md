@@ -14,4 +14,4 @@ At a new mount, `nosuid` and `nodev` win, wherever they stand.
 
 ## Test
 
-`nosuid_and_nodev_win_over_options_that_allow_those`, in `crates/cli/tests/installing.rs`.
+`nosuid_and_nodev_win_over_options_that_allow_those`, in `tests/commands/installing.rs`.

@@ -15,4 +15,4 @@ The files stay on the board. That left half a second between their close and the
 
 ## Test
 
-`after_a_node_has_left_sendfile_fails_and_finds_no_old_end` and `while_a_node_leaves_sendfile_finds_no_old_end`, in `crates/cli/tests/stale_pages.rs`.
+`after_a_node_has_left_sendfile_fails_and_finds_no_old_end` and `while_a_node_leaves_sendfile_finds_no_old_end`, in `tests/coherence/stale_pages.rs`.

@@ -26,7 +26,7 @@ from a local disk while one block of another mapped file was slow. The stores th
 
 ## Test
 
-`stores_become_durable_while_another_node_has_yet_to_hear_that_their_file_has_grown` and `stores_are_saved_while_those_to_another_file_are_held_up`, in `crates/cli/tests/exactness/saving.rs`.
+`stores_become_durable_while_another_node_has_yet_to_hear_that_their_file_has_grown` and `stores_are_saved_while_those_to_another_file_are_held_up`, in `tests/exactness/saving.rs`.
 `stores_are_saved_while_a_close_of_another_file_is_held_up`, beside them, is expected to fail.
 
 ## Cost

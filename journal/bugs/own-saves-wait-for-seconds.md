@@ -21,7 +21,7 @@ Only root may do that. An ordinary user's node is as slow as its share of the pr
 
 ## Test
 
-`a_node_and_the_disk_run_ahead_of_ordinary_programs`, in `crates/cli/tests/mounting.rs`.
+`a_node_and_the_disk_run_ahead_of_ordinary_programs`, in `tests/commands/mounting.rs`.
 
 ## Cost
 

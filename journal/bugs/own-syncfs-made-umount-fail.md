@@ -20,8 +20,8 @@ An ordinary user's node has a child make the clone, in a user and a mount namesp
 
 ## Test
 
-`a_node_that_saves_stores_never_keeps_its_mount_busy_and_leaves_when_it_is_unmounted`, in `crates/cli/tests/mapping.rs`.
-`a_users_node_that_saves_stores_never_uses_its_mount`, in `crates/cli/tests/installing.rs`. There, `nor_does_it_where_users_may_have_no_namespaces` is expected to fail.
+`a_node_that_saves_stores_never_keeps_its_mount_busy_and_leaves_when_it_is_unmounted`, in `tests/coherence/mapping.rs`.
+`a_users_node_that_saves_stores_never_uses_its_mount`, in `tests/commands/installing.rs`. There, `nor_does_it_where_users_may_have_no_namespaces` is expected to fail.
 
 ## Cost
 

@@ -25,7 +25,7 @@ A whole fix needs a lease that grows with the disk's latency, which the others w
 
 ## Test
 
-`a_node_without_a_lease_fills_no_page_until_it_would_have_been_fenced_for_lagging` and `with_a_long_fence_after…`, in `crates/cli/tests/stale_pages.rs`.
+`a_node_without_a_lease_fills_no_page_until_it_would_have_been_fenced_for_lagging` and `with_a_long_fence_after…`, in `tests/coherence/stale_pages.rs`.
 `tests/known-bugs/bytes/page_filled_without_lease.py` shows what is left, and with the argument `alone` plays the scene above.
 
 ## Cost

@@ -17,5 +17,5 @@ The kernel makes these checks by itself, from the mode and owners that it has ca
 
 ## Test
 
-The last three tests of `crates/cli/tests/exactness/unasked.rs`. They change no setting, so where the settings are off, two show only that the call is sent back, and the third shows nothing.
+The last three tests of `tests/exactness/unasked.rs`. They change no setting, so where the settings are off, two show only that the call is sent back, and the third shows nothing.
 All three were run with the settings on, on Linux 6.1 under QEMU.

@@ -16,4 +16,4 @@ A call whose right is taken away between the kernel's check and the node's can s
 
 ## Test
 
-`an_open_that_is_refused_breaks_no_lease` in `crates/cli/tests/exactness/unasked.rs`, and `a_rename_that_is_refused_leaves_the_directory_in_its_way_its_path` in `crates/cli/tests/removing.rs`.
+`an_open_that_is_refused_breaks_no_lease` in `tests/exactness/unasked.rs`, and `a_rename_that_is_refused_leaves_the_directory_in_its_way_its_path` in `tests/coherence/removing.rs`.

@@ -21,4 +21,4 @@ torture no longer accept it.
 
 ## Test
 
-`crates/cli/tests/removing.rs`, and the two tests in `crates/fuse/src/calls/retries.rs`.
+`tests/coherence/removing.rs`, and the two tests in `crates/fuse/src/calls/retries.rs`.

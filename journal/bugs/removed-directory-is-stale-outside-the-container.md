@@ -15,4 +15,4 @@ A call that has come by a path must be sent back, since the name may lead to ano
 
 ## Test
 
-`a_caller_outside_its_nodes_container_may_enter_an_open_directory_that_was_removed_elsewhere`, in `crates/cli/tests/exactness/names.rs`.
+`a_caller_outside_its_nodes_container_may_enter_an_open_directory_that_was_removed_elsewhere`, in `tests/exactness/names.rs`.

@@ -17,4 +17,4 @@ A second try at opening a directory that has been removed again now says `ENOENT
 ## Test
 
 `an_open_fifo_can_be_looked_at_after_any_node_has_removed_it` and `a_descriptor_that_only_holds_a_path_keeps_a_file_that_its_own_node_removes_until_it_is_closed`, in
-`crates/cli/tests/removing.rs`; `an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here`, in `retrying.rs`.
+`tests/coherence/removing.rs`; `an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here`, in `retrying.rs`.

@@ -25,4 +25,4 @@ None of these gained a right, on Linux 6.1 or 7.3:
 
 ## Test
 
-`crates/cli/tests/exactness/unasked.rs` has tests of the FIFOs, the overlay, the dots, the watch, the program and the worker.
+`tests/exactness/unasked.rs` has tests of the FIFOs, the overlay, the dots, the watch, the program and the worker.

@@ -15,4 +15,4 @@ are removed and open. The second try also went through another inode, so `inotif
 
 ## Test
 
-`an_rmdir_without_a_rival_is_not_sent_back_and_its_watchers_hear_of_it`, in `crates/cli/tests/removing.rs`.
+`an_rmdir_without_a_rival_is_not_sent_back_and_its_watchers_hear_of_it`, in `tests/coherence/removing.rs`.

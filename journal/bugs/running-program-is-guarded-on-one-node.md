@@ -31,7 +31,7 @@ Any shared file could then be held up until that node is fenced, along with writ
 
 ## Test
 
-`a_running_program_is_kept_from_writers_on_every_node_until_it_ends` and `a_program_does_not_start_while_another_node_has_it_open_for_writing`, in `crates/cli/tests/sharing.rs`.
+`a_running_program_is_kept_from_writers_on_every_node_until_it_ends` and `a_program_does_not_start_while_another_node_has_it_open_for_writing`, in `tests/coherence/sharing.rs`.
 For the rest, `a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing` and the test after it, in `open_bugs.rs`.
 
 ## Cost

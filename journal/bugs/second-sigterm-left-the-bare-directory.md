@@ -14,4 +14,4 @@ It is detached once the calls under way have ended and the disk has answered a r
 
 ## Test
 
-`a_node_that_is_ended_by_a_second_sigterm_leaves_a_mount_that_fails_calls`, in `crates/cli/tests/killing.rs`.
+`a_node_that_is_ended_by_a_second_sigterm_leaves_a_mount_that_fails_calls`, in `tests/recovery/killing.rs`.

@@ -15,7 +15,7 @@ A new inode's attributes count as changed, so they get no timeout until they hav
 
 ## Test
 
-`the_first_lookup_of_an_inode_lets_no_stat_go_by_the_mode_that_the_kernel_has`, in `crates/cli/tests/permissions.rs`. It checks that the kernel has to ask, and does not meet the race itself.
+`the_first_lookup_of_an_inode_lets_no_stat_go_by_the_mode_that_the_kernel_has`, in `tests/rights/permissions.rs`. It checks that the kernel has to ask, and does not meet the race itself.
 
 ## Cost
 

@@ -33,7 +33,7 @@ A rollback journal has none of these faults.
 
 ## Test
 
-`stores_under_a_lock_are_durable_once_*`, in `crates/cli/tests/exactness/saving.rs`. There too is `sqlite_in_wal_mode_confirms_no_commit_that_dies_with_its_node`, which is expected to fail.
+`stores_under_a_lock_are_durable_once_*`, in `tests/exactness/saving.rs`. There too is `sqlite_in_wal_mode_confirms_no_commit_that_dies_with_its_node`, which is expected to fail.
 
 ## Cost
 

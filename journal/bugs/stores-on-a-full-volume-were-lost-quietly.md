@@ -20,4 +20,4 @@ As on any Linux file system, a descriptor hears of a loss from one sync, and the
 
 ## Test
 
-`stores_that_find_no_space_fail_an_fsync_on_any_node_and_are_shown_by_none` and `a_job_whose_stores_find_no_space_takes_its_lock_along`, in `crates/cli/tests/mapping.rs`.
+`stores_that_find_no_space_fail_an_fsync_on_any_node_and_are_shown_by_none` and `a_job_whose_stores_find_no_space_takes_its_lock_along`, in `tests/coherence/mapping.rs`.

@@ -15,7 +15,7 @@ It then waits for the write-backs itself, and commits (`calls/stores.rs`). If no
 
 ## Test
 
-`a_store_becomes_durable_by_itself` and `an_fsync_of_any_directory_makes_stores_durable`, in `crates/cli/tests/mapping.rs`.
+`a_store_becomes_durable_by_itself` and `an_fsync_of_any_directory_makes_stores_durable`, in `tests/coherence/mapping.rs`.
 
 ## Cost
 

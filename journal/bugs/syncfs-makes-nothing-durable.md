@@ -30,7 +30,7 @@ The only other way is to make every call durable before it returns.
 
 ## Test
 
-`sync_waits_until_all_is_durable_or_its_caller_is_killed` and `the_loop_device_for_sync_ends_with_its_node`, in `crates/cli/tests/exactness/syncing.rs`.
+`sync_waits_until_all_is_durable_or_its_caller_is_killed` and `the_loop_device_for_sync_ends_with_its_node`, in `tests/exactness/syncing.rs`.
 There, `what_was_done_before_syncfs_survives_its_node` is expected to fail.
 
 ## Cost

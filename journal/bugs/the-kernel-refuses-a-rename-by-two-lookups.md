@@ -30,7 +30,7 @@ and the simulator, which holds every lookup to the truth, failed 16 seeds of 3,0
 
 ## Test
 
-In `crates/cli/tests/renaming.rs`, `a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_together` and `a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went` pass.
+In `tests/coherence/renaming.rs`, `a_rename_is_not_refused_for_a_file_and_a_directory_that_never_existed_together` and `a_rename_that_must_not_replace_is_not_refused_for_a_name_that_came_after_its_source_went` pass.
 `a_rename_is_not_refused_for_files_that_never_existed_together_in_its_second_try` is expected to fail. The simulator counts such a refusal apart only if another node has changed a name during the call.
 
 ## Cost

@@ -33,4 +33,4 @@ It does nothing for the other two cases. So it was not built: one slow directory
 
 ## Test
 
-`the_parent_of_a_moved_directory_can_be_reached_while_its_old_parent_is_busy`, in `crates/cli/tests/moving.rs`, is expected to fail.
+`the_parent_of_a_moved_directory_can_be_reached_while_its_old_parent_is_busy`, in `tests/coherence/moving.rs`, is expected to fail.

@@ -17,4 +17,4 @@ Nothing was taken away: the faults before that are the same, and a promise that 
 
 ## Test
 
-In `crates/cli/tests/torture.rs`: `a_run_goes_on_until_each_of_its_checks_has_had_a_turn`, and `the_fine_print_holds_and_no_race_is_lost_through_a_kill_a_cut_link_and_a_fence`.
+In `tests/commands/torture.rs`: `a_run_goes_on_until_each_of_its_checks_has_had_a_turn`, and `the_fine_print_holds_and_no_race_is_lost_through_a_kill_a_cut_link_and_a_fence`.

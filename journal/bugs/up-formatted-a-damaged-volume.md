@@ -16,7 +16,7 @@ A disk also counts as occupied if a control sector or the first ledger shows tha
 
 ## Test
 
-`up_does_not_format_a_volume_that_has_lost_its_start_on_a_disk_that_it_enlarges` in `crates/cli/tests/mounting.rs`.
+`up_does_not_format_a_volume_that_has_lost_its_start_on_a_disk_that_it_enlarges` in `tests/commands/mounting.rs`.
 
 ## Cost
 

@@ -16,4 +16,4 @@ It names the processes that it had to kill, and fails.
 
 ## Test
 
-`up_fails_if_it_has_to_kill_a_node` in `crates/cli/tests/mounting.rs`.
+`up_fails_if_it_has_to_kill_a_node` in `tests/commands/mounting.rs`.

@@ -1,0 +1,85 @@
+//! Whatever returned on one node is seen on another, with the kernel's caches full.
+//!
+//! Each test first has the reader cache the old answer. `without_invalidation_reads_would_be_stale` shows
+//! that the others would notice if the kernel were not made to forget.
+
+mod attributes;
+mod contents;
+mod linking;
+mod mapping;
+mod moving;
+mod names;
+mod removing;
+mod renaming;
+mod retrying;
+mod sharing;
+mod stale_pages;
+mod stalls;
+
+use std::fs::{File, FileTimes};
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
+use std::time::SystemTime;
+
+use crate::common::{Farm, cores, in_parallel, wait_until};
+use rustix::fs::{MemfdFlags, memfd_create, sendfile};
+
+const ROUNDS: usize = 40;
+
+fn read_write(path: &Path) -> File {
+    File::options().read(true).write(true).open(path).unwrap()
+}
+
+/// A descriptor of a file whose first page the kernel has.
+fn open_cached(farm: &Farm, node: usize, name: &str) -> File {
+    let file = File::open(farm.path(node, name)).unwrap();
+    wait_until("the page to be cached", || {
+        let before = farm.node(node).counter("/fuse/calls/read");
+        read_cached(&file, 0, 1);
+        farm.node(node).counter("/fuse/calls/read") == before
+    });
+    file
+}
+
+/// Reads through the page cache, as `sendfile` does and `read` does not.
+fn read_cached(file: &File, offset: usize, len: usize) -> Vec<u8> {
+    let copy = File::from(memfd_create("copy", MemfdFlags::CLOEXEC).unwrap());
+    read_at(&copy, 0, sendfile(&copy, file, Some(&mut (offset as u64)), len).unwrap())
+}
+
+fn read_at(file: &File, offset: usize, len: usize) -> Vec<u8> {
+    let mut bytes = vec![0; len];
+    let len = file.read_at(&mut bytes, offset as u64).unwrap();
+    bytes[..len].to_vec()
+}
+
+fn put_back_times(path: &Path) {
+    let times = FileTimes::new().set_accessed(SystemTime::UNIX_EPOCH).set_modified(SystemTime::UNIX_EPOCH);
+    File::open(path).unwrap().set_times(times).unwrap();
+}
+
+/// Has node 0 `write` versions 1 to `versions`, while threads `read`, given the newest version confirmed so far.
+fn race(versions: u64, write: impl Fn(u64) + Sync, read: impl Fn(u64) + Sync) {
+    struct Done<'a>(&'a AtomicBool);
+    impl Drop for Done<'_> {
+        fn drop(&mut self) {
+            self.0.store(true, SeqCst);
+        }
+    }
+    let (confirmed, done) = (AtomicU64::new(0), AtomicBool::new(false));
+    in_parallel(1 + cores().clamp(2, 4), |thread| {
+        let _done = Done(&done);
+        while !done.load(SeqCst) {
+            let version = confirmed.load(SeqCst);
+            if thread > 0 {
+                read(version);
+            } else if version < versions {
+                write(version + 1);
+                confirmed.store(version + 1, SeqCst);
+            } else {
+                break;
+            }
+        }
+    });
+}

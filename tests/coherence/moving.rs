@@ -1,0 +1,542 @@
+//! `..` and `getcwd` in a directory that another node has moved. A descriptor has a dentry just as a working directory has.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::MetadataExt;
+use std::path::PathBuf;
+use std::sync::mpsc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use crate::common::{Farm, in_parallel, wait_until, waits_for_lock};
+use allmend_env::known_bug;
+use rustix::fs::{self as sys, AtFlags, CWD, Mode, OFlags, RenameFlags};
+use rustix::io::Errno;
+use rustix::mount::{UnmountFlags, mount_bind, unmount};
+
+fn path_of(open: &File) -> PathBuf {
+    fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap()
+}
+
+fn parent_of(open: &File) -> u64 {
+    sys::statat(open, "..", AtFlags::empty()).unwrap().st_ino
+}
+
+fn enter(farm: &Farm, path: &str) -> File {
+    File::open(farm.path(1, path)).unwrap()
+}
+
+/// Has node 0 make a `change`, after which `dir` must be at `path` on node 1: at once, unless the machine was too slow.
+#[track_caller]
+fn expect_move(farm: &Farm, dir: &File, path: &str, change: impl FnOnce()) {
+    let unconfirmed = || farm.node(0).counter("/fuse/moves_unconfirmed");
+    let (before, path) = (unconfirmed(), farm.path(1, path));
+    change();
+    if unconfirmed() > before {
+        wait_until("the kernel to follow", || path_of(dir) == path);
+    }
+    assert_eq!(path_of(dir), path);
+    assert_eq!(parent_of(dir), fs::metadata(path.parent().unwrap()).unwrap().ino());
+}
+
+fn rename(farm: &Farm, from: &str, to: &str) {
+    fs::rename(farm.path(0, from), farm.path(0, to)).unwrap();
+}
+
+#[test]
+fn a_job_in_a_moved_directory_removes_its_own_neighbour_and_not_that_of_its_successor() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p shot/work shot/tmp far/old/tmp");
+    let work = enter(&farm, "shot/work");
+    expect_move(&farm, &work, "far/old/work", || rename(&farm, "shot/work", "far/old/work"));
+    farm.shell("mkdir 0/shot/work; stat 1/shot/work 1/far/old/work");
+    assert_eq!(path_of(&work), farm.path(1, "far/old/work"));
+    sys::unlinkat(&work, "../tmp", AtFlags::REMOVEDIR).unwrap();
+    assert!(farm.path(0, "shot/tmp").exists() && !farm.path(0, "far/old/tmp").exists());
+    drop(work);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_follows_those_above_it_and_an_exchange_and_a_new_name_in_the_same_parent() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p a/b/c x/y");
+    let (inner, other) = (enter(&farm, "a/b/c"), enter(&farm, "x/y"));
+    expect_move(&farm, &inner, "top/b/c", || rename(&farm, "a", "top"));
+    let [one, two] = ["top/b", "x/y"].map(|path| farm.path(0, path));
+    let exchange = || sys::renameat_with(CWD, &one, CWD, &two, RenameFlags::EXCHANGE).unwrap();
+    expect_move(&farm, &inner, "x/y/c", exchange);
+    wait_until("the other to follow", || path_of(&other) == farm.path(1, "top/b"));
+    expect_move(&farm, &other, "x/y", exchange);
+    drop((inner, other));
+    farm.finish();
+}
+
+#[test]
+fn both_directories_have_their_paths_when_an_exchange_returns() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p left/dir right/dir");
+    let mut paths = ["left/dir", "right/dir"];
+    let (dirs, [one, two]) = (paths.map(|it| enter(&farm, it)), paths.map(|it| farm.path(0, it)));
+    // A dentry that is dropped then stays so for long enough to be seen.
+    farm.node(1).set_failpoints("fuse.follow.begin sleep:10");
+    let slow = || farm.node(0).counter("/fuse/moves_unconfirmed");
+    for _ in 0..100 {
+        let before = slow();
+        sys::renameat_with(CWD, &one, CWD, &two, RenameFlags::EXCHANGE).unwrap();
+        let seen = dirs.each_ref().map(path_of);
+        paths.reverse();
+        let expected = paths.map(|it| farm.path(1, it));
+        if slow() > before {
+            break;
+        }
+        assert_eq!(seen, expected);
+    }
+    drop(dirs);
+    farm.finish();
+}
+
+#[test]
+fn a_node_that_has_only_hidden_a_directory_does_not_confirm_its_move() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let dir = enter(&farm, "old/dir");
+    farm.node(1).set_failpoints("fuse.follow.begin sleep:300");
+    expect_move(&farm, &dir, "new/dir", || rename(&farm, "old/dir", "new/dir"));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_can_be_moved_into_one_that_another_node_has_taken_out_of_it() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 0/outer/inner");
+    let inner = enter(&farm, "outer/inner");
+    expect_move(&farm, &inner, "free", || rename(&farm, "outer/inner", "free"));
+    assert_eq!(sys::renameat(CWD, farm.path(1, "outer"), &inner, "below"), Ok(()));
+    drop(inner);
+    farm.finish();
+}
+
+#[test]
+fn a_slow_node_shows_no_path_rather_than_the_old_one_until_it_has_followed() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let dir = enter(&farm, "old/dir");
+    farm.node(1).set_failpoints("fuse.follow.begin hold");
+    rename(&farm, "old/dir", "new/dir");
+    farm.node(1).wait_for_failpoint("fuse.follow.begin");
+    assert_ne!(path_of(&dir), farm.path(1, "old/dir"), "the old path is another job's by now");
+    farm.node(1).set_failpoints("");
+    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir"));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn whoever_enters_a_directory_before_its_node_has_followed_has_its_path_too() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir/inner new");
+    let early = enter(&farm, "old/dir");
+    farm.node(1).set_failpoints("fs.moved.begin hold");
+    rename(&farm, "old/dir", "new/dir");
+    let (late, below) = (enter(&farm, "new/dir"), enter(&farm, "new/dir/inner"));
+    farm.node(1).set_failpoints("");
+    let paths = ["new/dir", "new/dir", "new/dir/inner"].map(|path| farm.path(1, path));
+    wait_until("the kernel to follow", || [&early, &late, &below].map(path_of) == paths);
+    assert_eq!([&early, &late].map(parent_of), [fs::metadata(farm.path(0, "new")).unwrap().ino(); 2]);
+    drop((early, late, below));
+    farm.finish();
+}
+
+#[test]
+fn a_directory_has_a_path_at_every_moment_of_its_move() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p even/dir odd");
+    let (dir, paths) = (enter(&farm, "even/dir"), ["even/dir", "odd/dir"]);
+    let hidden = || farm.node(1).counter("/fuse/directories_hidden");
+    for round in 0..40 {
+        let (before, [from, to]) = (hidden(), [round, round + 1].map(|it| paths[it % 2]));
+        let mut seen = BTreeSet::new();
+        thread::scope(|scope| {
+            let mover = scope.spawn(|| expect_move(&farm, &dir, to, || rename(&farm, from, to)));
+            while !mover.is_finished() {
+                seen.insert(path_of(&dir));
+            }
+        });
+        // Only a node that is too slow may give the path up.
+        seen.retain(|path| !paths.map(|it| farm.path(1, it)).contains(path));
+        assert!(seen.is_empty() || hidden() > before, "{seen:?}");
+    }
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_look_at_the_old_name_costs_a_directory_its_path_neither_before_nor_after_it_is_followed() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, old, dir) = (farm.node(1), enter(&farm, "old"), enter(&farm, "old/dir"));
+    let look = || assert_eq!(sys::statat(&old, "dir", AtFlags::empty()).err(), Some(Errno::NOENT));
+    node.set_failpoints("fuse.lookup.begin hold");
+    thread::scope(|scope| {
+        scope.spawn(look);
+        node.wait_for_failpoint("fuse.lookup.begin");
+        rename(&farm, "old/dir", "new/dir");
+        wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir"));
+        node.set_failpoints("");
+    });
+    wait_until("the path to come back", || path_of(&dir) == farm.path(1, "new/dir"));
+
+    node.set_failpoints("fs.moved.begin hold");
+    rename(&farm, "new/dir", "new/other");
+    assert!(!farm.path(1, "new/dir").exists());
+    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/other"));
+    node.set_failpoints("");
+    drop((old, dir));
+    farm.finish();
+}
+
+#[test]
+fn a_directory_is_followed_although_its_mover_dies_before_it_has_told_anybody() {
+    let farm = Farm::new(3);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (mover, dir) = (farm.node(0), enter(&farm, "old/dir"));
+    mover.set_failpoints("fs.move.before_announcing hold");
+    thread::scope(|scope| {
+        scope.spawn(|| fs::rename(farm.path(0, "old/dir"), farm.path(0, "new/dir")).unwrap_err());
+        mover.wait_for_failpoint("fs.move.before_announcing");
+        assert!(farm.path(2, "new/dir").exists());
+        mover.kill();
+    });
+    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir"));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn whoever_enters_a_directory_while_it_is_moved_is_too_late_or_has_the_new_parent() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, old) = (farm.node(1), enter(&farm, "old"));
+    node.set_failpoints("fuse.lookup.found hold");
+    let entered = thread::scope(|scope| {
+        let entering = scope.spawn(|| sys::openat(&old, "dir", OFlags::PATH, Mode::empty()));
+        node.wait_for_failpoint("fuse.lookup.found");
+        rename(&farm, "old/dir", "new/dir");
+        node.set_failpoints("");
+        entering.join().unwrap()
+    });
+    match entered.map(File::from) {
+        Ok(dir) => wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir")),
+        Err(errno) => assert_eq!(errno, Errno::NOENT),
+    }
+    drop(old);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_is_followed_although_its_new_parent_is_moved_while_the_node_looks_for_that() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir first/new second");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    // The mover's further questions are held too, since each would start another try.
+    node.set_failpoints("fs.place.before_search hold\nfs.moved.begin hold 1");
+    rename(&farm, "old/dir", "first/new/dir");
+    node.wait_for_failpoint("fs.place.before_search");
+    rename(&farm, "first/new", "second/new");
+    node.set_failpoints("fs.moved.begin hold");
+    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "second/new/dir"));
+    node.set_failpoints("");
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn nodes_that_move_each_others_directories_at_once_all_follow() {
+    const ROUNDS: usize = 50;
+    let farm = Farm::new(3);
+    farm.shell("cd 0; mkdir -p even/{0..2} odd");
+    let open = |node| [0, 1, 2].map(|dir| File::open(farm.path(node, format!("even/{dir}"))).unwrap());
+    let dirs = [0, 1, 2].map(open);
+    in_parallel(3, |node| {
+        let path = |round: usize| farm.path(node, format!("{}/{node}", ["even", "odd"][round % 2]));
+        (0..=ROUNDS).for_each(|round| fs::rename(path(round), path(round + 1)).unwrap());
+    });
+    for (node, dirs) in dirs.iter().enumerate() {
+        let paths = [0, 1, 2].map(|dir| farm.path(node, format!("odd/{dir}")));
+        wait_until("the kernel to follow", || dirs.each_ref().map(path_of) == paths);
+    }
+    drop(dirs);
+    farm.finish();
+}
+
+#[test]
+fn a_node_that_is_killed_in_the_middle_of_its_own_walk_really_exits() {
+    kill_in_a_walk(|_| {});
+}
+
+#[test]
+fn a_node_that_is_killed_in_its_own_walk_along_with_its_watchdog_really_exits() {
+    kill_in_a_walk(|node| {
+        let children = std::fs::read_to_string(format!("/proc/{node}/task/{node}/children")).unwrap();
+        let watchdog = rustix::process::Pid::from_raw(children.trim().parse().unwrap()).unwrap();
+        rustix::process::kill_process(watchdog, rustix::process::Signal::KILL).unwrap();
+    });
+}
+
+/// `before` gets the node's pid.
+fn kill_in_a_walk(before: impl FnOnce(String)) {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fuse.follow.lookup hold");
+    thread::scope(|scope| {
+        scope.spawn(|| rename(&farm, "old/dir", "new/dir"));
+        node.wait_for_failpoint("fuse.follow.lookup");
+        before(node.pid().to_string());
+        node.kill();
+    });
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_has_its_new_parent_when_the_move_returns_however_slow_its_node_is() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    // It never hears of the move, and is slow once it has found out.
+    node.set_failpoints("fs.moved.begin hold\nfuse.follow.begin sleep:300");
+    rename(&farm, "old/dir", "new/dir");
+    assert_eq!(parent_of(&dir), fs::metadata(farm.path(0, "new")).unwrap().ino());
+    node.set_failpoints("");
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_that_has_left_the_mounted_subtree_leads_to_no_parent_until_it_is_back() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; mkdir -p show/dir show/other");
+    farm.spawn(1, |command| _ = command.args(["--subdir", "/show"])).wait_until_mounted();
+    let dir = enter(&farm, "dir");
+    rename(&farm, "show/dir", "dir");
+    assert_eq!(sys::statat(&dir, "../other", AtFlags::empty()).err(), Some(Errno::STALE));
+    assert_ne!(path_of(&dir), farm.path(1, "dir"));
+    rename(&farm, "dir", "show/other/dir");
+    assert_eq!(parent_of(&dir), fs::metadata(farm.path(0, "show/other")).unwrap().ino());
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_job_works_on_in_a_directory_that_its_node_has_yet_to_follow() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fuse.follow.begin hold");
+    rename(&farm, "old/dir", "new/dir");
+    sys::mkdirat(&dir, "out", Mode::RWXU).unwrap();
+    sys::openat(&dir, "out/part", OFlags::CREATE, Mode::RWXU).unwrap();
+    sys::symlinkat("out", &dir, "link").unwrap();
+    sys::renameat(&dir, "link/part", &dir, "frame").unwrap();
+    sys::statat(&dir, "frame", AtFlags::empty()).unwrap();
+    sys::unlinkat(&dir, "out", AtFlags::REMOVEDIR).unwrap();
+    node.set_failpoints("");
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_new_directory_in_a_moved_one_is_found_by_its_path_while_a_rename_keeps_both_dentries_in_place() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new here there; touch here/frame");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fuse.rename.begin hold");
+    let (made, found) = thread::scope(|scope| {
+        // While a rename between two directories is under way, the kernel moves no other dentry to a new parent.
+        scope.spawn(|| fs::rename(farm.path(1, "here/frame"), farm.path(1, "there/frame")).unwrap());
+        node.wait_for_failpoint("fuse.rename.begin");
+        rename(&farm, "old/dir", "new/dir");
+        let made = sys::mkdirat(&dir, "out", Mode::RWXU);
+        let found = sys::stat(farm.path(1, "new/dir/out"));
+        node.set_failpoints("");
+        (made, found.map(|it| it.st_ino))
+    });
+    assert_eq!(made, Ok(()));
+    assert_eq!(found, Ok(fs::metadata(farm.path(0, "new/dir/out")).unwrap().ino()));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_path_leads_through_two_moved_directories_though_the_first_is_followed_between_its_walks() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p first/outer second/inner first/spare new");
+    let (node, [outer, inner]) = (farm.node(1), ["first/outer", "second/inner"].map(|it| enter(&farm, it)));
+    // A `mkdir` and an `rmdir` keep the two old parents locked.
+    let holds =
+        |more: &str| node.set_failpoints(&format!("fs.moved.begin hold\nfuse.make.begin hold\n{more}"));
+    holds("fuse.remove.begin hold");
+    let found = thread::scope(|scope| {
+        scope.spawn(|| fs::remove_dir(farm.path(1, "first/spare")).unwrap());
+        scope.spawn(|| fs::create_dir(farm.path(1, "second/spare")).unwrap());
+        node.wait_for_failpoint("fuse.remove.begin");
+        node.wait_for_failpoint("fuse.make.begin");
+        rename(&farm, "first/outer", "new/outer");
+        rename(&farm, "second/inner", "new/outer/inner");
+        holds("fuse.remove.begin hold\nfuse.lookup.begin hold 2");
+        let stat = scope.spawn(|| sys::stat(farm.path(1, "new/outer/inner")));
+        node.wait_for_failpoint("fuse.lookup.begin");
+        holds("fuse.lookup.begin hold 2");
+        wait_until("the kernel to follow", || node.counter("/fuse/directories_followed") > 0);
+        holds("");
+        let found = stat.join().unwrap();
+        node.set_failpoints("");
+        found
+    });
+    assert_eq!(found.map(|it| it.st_ino), Ok(inner.metadata().unwrap().ino()));
+    drop((outer, inner));
+    farm.finish();
+}
+
+#[test]
+fn a_lookup_that_is_answered_late_leaves_no_directory_in_a_place_that_it_has_left() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new last");
+    let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+    node.set_failpoints("fs.moved.begin hold\nfuse.follow.begin hold\nfuse.lookup.fetched hold");
+    rename(&farm, "old/dir", "new/dir");
+    thread::scope(|scope| {
+        scope.spawn(|| sys::open(farm.path(1, "new/dir"), OFlags::PATH, Mode::empty()));
+        node.wait_for_failpoint("fuse.lookup.fetched");
+        rename(&farm, "new/dir", "last/dir");
+        node.set_failpoints("fuse.lookup.fetched hold");
+        wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "last/dir"));
+        node.set_failpoints("");
+    });
+    assert_eq!(parent_of(&dir), fs::metadata(farm.path(0, "last")).unwrap().ino());
+    wait_until("the path to come back", || path_of(&dir) == farm.path(1, "last/dir"));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn no_symbolic_link_leads_to_the_old_parent() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; mkdir -p show/dir; touch show/frame show/dir/{mine,bad}; ln -s .. show/dir/up");
+    farm.spawn(1, |command| _ = command.args(["--subdir", "/show"])).wait_until_mounted();
+    let dir = enter(&farm, "dir");
+    rename(&farm, "show/dir", "dir");
+    assert_eq!(sys::renameat(&dir, "bad", &dir, "up/frame"), Err(Errno::STALE));
+    assert_eq!(sys::unlinkat(&dir, "up/frame", AtFlags::empty()), Err(Errno::STALE));
+    assert_eq!(sys::unlinkat(&dir, "mine", AtFlags::empty()), Ok(()));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_is_followed_although_something_is_mounted_on_its_way() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p show/old/dir show/new");
+    let show = farm.path(1, "show");
+    mount_bind(&show, &show).unwrap();
+    let dir = enter(&farm, "show/old/dir");
+    rename(&farm, "show/old/dir", "show/new/dir");
+    let parent = sys::statat(&dir, "..", AtFlags::empty()).map(|it| it.st_ino);
+    drop(dir);
+    unmount(&show, UnmountFlags::DETACH).unwrap();
+    assert_eq!(parent, Ok(fs::metadata(farm.path(0, "show/new")).unwrap().ino()));
+    farm.finish();
+}
+
+/// A `mkdir` has the directory locked, and a rename waits for that with the lock that following takes.
+#[test]
+fn a_call_that_waits_for_its_directory_to_be_followed_gives_way_to_a_rename_that_hinders_that() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir/inner new; touch old/dir/frame");
+    let (node, [dir, inner]) = (farm.node(1), ["old/dir", "old/dir/inner"].map(|it| enter(&farm, it)));
+    let (top, (introduce, introduced)) = (enter(&farm, ""), mpsc::channel());
+    node.set_failpoints("fuse.lookup.begin hold");
+    let released = thread::scope(|scope| {
+        scope.spawn(|| sys::mkdirat(&inner, "../made", Mode::RWXU).unwrap());
+        node.wait_for_failpoint("fuse.lookup.begin");
+        scope.spawn(|| {
+            introduce.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
+            sys::renameat(&dir, "frame", &top, "frame").unwrap();
+        });
+        let renamer = introduced.recv().unwrap();
+        wait_until("the rename to wait for the directory", || waits_for_lock(renamer));
+        rename(&farm, "old/dir", "new/dir");
+        node.set_failpoints("");
+        Instant::now()
+    });
+    assert!(released.elapsed() < Duration::from_secs(25), "it has waited until its patience ended");
+    drop((top, dir, inner));
+    farm.finish();
+}
+
+#[test]
+fn a_move_waits_only_for_the_nodes_that_have_touched_the_directory() {
+    let farm = Farm::new(3);
+    farm.shell("mkdir -p 0/own/0; stat 2/own/0");
+    farm.node(1).set_failpoints("fs.moved.begin hold");
+    let (mover, mut name) = (farm.node(0), 0);
+    // Whether it gave up on a node is counted, so no clock is needed.
+    let mut gives_up = || {
+        let before = mover.counter("/fuse/moves_unconfirmed");
+        rename(&farm, &format!("own/{name}"), &format!("own/{}", name + 1));
+        name += 1;
+        (mover.counter("/fuse/moves_unconfirmed") > before, name)
+    };
+    // On a busy machine it may give up on the third node too.
+    wait_until("a move that waits for nobody in vain", || !gives_up().0);
+    let dir = enter(&farm, &format!("own/{}", gives_up().1));
+    wait_until("a move that waits for the node in it", || gives_up().0);
+    farm.node(1).set_failpoints("");
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
+fn a_node_that_is_paused_shows_no_old_path() {
+    known_bug("getcwd-on-a-paused-node-shows-the-old-path", "the old path", || {
+        let farm = Farm::new(2);
+        farm.shell("cd 0; mkdir -p old/dir new");
+        let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+        node.set_failpoints("fs.moved.begin stop");
+        rename(&farm, "old/dir", "new/dir");
+        node.wait_for_failpoint("fs.moved.begin");
+        let path = path_of(&dir);
+        node.kill();
+        drop(dir);
+        farm.finish();
+        assert_ne!(path, farm.path(1, "old/dir"), "it has the old path");
+    });
+}
+
+#[test]
+fn the_parent_of_a_moved_directory_can_be_reached_while_its_old_parent_is_busy() {
+    known_bug("the-parent-of-a-moved-directory-is-out-of-reach", "out of reach", || {
+        let farm = Farm::new(2);
+        farm.shell("cd 0; mkdir -p old/dir new; touch old/dir/frame");
+        let (node, dir) = (farm.node(1), enter(&farm, "old/dir"));
+        node.set_failpoints("fuse.make.begin hold");
+        let published = thread::scope(|scope| {
+            scope.spawn(|| fs::create_dir(farm.path(1, "old/other")).unwrap());
+            node.wait_for_failpoint("fuse.make.begin");
+            rename(&farm, "old/dir", "new/dir");
+            let (publishing, began) =
+                (scope.spawn(|| sys::renameat(&dir, "frame", &dir, "../frame")), Instant::now());
+            // To wait would be right.
+            wait_until("its end", || publishing.is_finished() || began.elapsed() > Duration::from_secs(40));
+            node.set_failpoints("");
+            publishing.join().unwrap()
+        });
+        drop(dir);
+        farm.finish();
+        assert_eq!(published, Ok(()), "the parent is out of reach");
+    });
+}

@@ -1,0 +1,92 @@
+//! `allmend fsck` and `allmend inspect` as an administrator meets them.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+
+use crate::common::{Farm, allmend};
+use allmend_format::{BLOCK_BYTES, BlockAddr};
+
+fn exit_code(farm: &Farm, flags: &[&str]) -> Option<i32> {
+    farm.run(["fsck", &farm.url()].iter().chain(flags)).status.code()
+}
+
+/// Writes zeros over a block, as a stray program with a key of its own might.
+fn wipe(farm: &Farm, addr: BlockAddr) {
+    allmend_env::block_on(async {
+        let disk = allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
+        disk.register(7).await.unwrap();
+        disk.write(addr.offset(), vec![0; BLOCK_BYTES].into()).await.unwrap();
+        disk.unregister().await.unwrap();
+    });
+}
+
+#[test]
+fn a_lost_directory_is_reported_and_its_files_come_back_in_lost_found() {
+    let farm = Farm::new(1);
+    fs::create_dir(farm.path(0, "shot")).unwrap();
+    fs::write(farm.path(0, "shot/frame"), "pixels").unwrap();
+    let [shot, frame] = ["shot", "shot/frame"].map(|path| fs::metadata(farm.path(0, path)).unwrap().ino());
+    assert_eq!(exit_code(&farm, &[]), Some(8));
+    assert_eq!(exit_code(&farm, &["--no-such-flag"]), Some(16));
+    farm.unmount_all();
+    assert!(farm.must(["inspect", &farm.url(), "inode", "/shot/frame"]).contains("\"pixels\""));
+
+    wipe(&farm, BlockAddr(shot));
+    let damaged = farm.run(["fsck", &farm.url(), "--json"]);
+    let report: serde_json::Value = serde_json::from_str(&damaged.output).unwrap();
+    assert_eq!((damaged.status.code(), &report["clean"]), (Some(4), &false.into()));
+    assert_eq!(report["found"]["counts"]["unreachable"], 1);
+    assert!(damaged.output.contains("\"/shot\""));
+
+    assert_eq!(exit_code(&farm, &["--repair"]), Some(1));
+    assert_eq!(exit_code(&farm, &[]), Some(0));
+    farm.mount(0);
+    assert_eq!(fs::read(farm.path(0, format!("lost+found/#{frame}"))).unwrap(), b"pixels");
+    farm.finish();
+}
+
+#[test]
+fn the_exit_code_is_the_verdict_even_if_nobody_reads_the_report() {
+    let farm = Farm::new(1);
+    farm.unmount_all();
+    let (_, unread) = std::io::pipe().unwrap();
+    assert_eq!(allmend(["fsck", &farm.url()]).stdout(unread).status().unwrap().code(), Some(0));
+}
+
+#[test]
+fn a_volume_whose_nodes_all_died_is_clean() {
+    let farm = Farm::new(2);
+    for index in 0..2 {
+        fs::write(farm.path(index, format!("from-{index}")), "pixels").unwrap();
+    }
+    [farm.node(0), farm.node(1)].iter().for_each(|node| node.kill());
+    let report = farm.must(["fsck", &farm.url()]);
+    assert!(report.contains("replayed its journal") && report.contains("2 files"), "{report}");
+}
+
+#[test]
+fn root_can_remove_or_replace_a_damaged_file_while_the_volume_is_mounted() {
+    let farm = Farm::new(1);
+    let inodes = farm.shell(
+        "cd 0; mkdir -m 777 shot; cd shot; mkdir dir; echo kept >dir/child; mkfifo fifo; ln -s file link
+        head -c 1M /dev/urandom | tee file >replaced; ln file twin; stat -c %i dir fifo link file replaced",
+    );
+    farm.unmount_all();
+    inodes.lines().for_each(|inode| wipe(&farm, BlockAddr(inode.parse().unwrap())));
+    let _nodes = [0, 1].map(|index| farm.mount(index));
+    farm.shell(
+        r#"fails() { ! "$@" 2>../said && grep -q 'Input/output error' ../said; }
+        user() { setpriv --reuid 7000 --regid 7000 --clear-groups "$@"; }
+        for name in dir fifo link file; do fails stat 0/shot/$name; fails cat 1/shot/$name; done
+        fails user unlink 0/shot/file
+        rm -f 0/shot/{fifo,link,file} 1/shot/twin; rmdir 1/shot/dir
+        echo new >0/shot/draft; perl -e 'rename "0/shot/draft", "0/shot/replaced" or die $!'
+        user sh -c 'echo again >1/shot/file'
+        [ "$(cat 0/shot/* 1/shot/* | xargs)" = 'again new again new' ]"#,
+    );
+    farm.unmount_all();
+    assert_eq!(exit_code(&farm, &["--repair"]), Some(1));
+    farm.mount(0);
+    assert_eq!(farm.shell("cat 0/lost+found/* 0/shot/*"), "kept\nagain\nnew\n");
+    farm.finish();
+}

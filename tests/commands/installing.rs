@@ -1,0 +1,411 @@
+//! What the package installs: the helper for `/etc/fstab`, the systemd unit, and the manual.
+
+use std::fs;
+use std::os::unix::net::UnixDatagram;
+use std::path::PathBuf;
+use std::process::Command;
+use std::time::Duration;
+
+use crate::common::{Farm, Outcome, Setup, allmend, wait_until};
+
+const UNIT: &str = include_str!("../../../packaging/allmend@.service");
+const PROGRAM: &str = env!("CARGO_BIN_EXE_allmend");
+
+/// A volume that nobody has mounted, and a directory for it.
+fn volume() -> (Farm, PathBuf) {
+    let farm = Farm::new(0);
+    let dir = farm.dir().join("mnt/0");
+    fs::create_dir_all(&dir).unwrap();
+    (farm, dir)
+}
+
+/// Runs the real `mount` on an fstab with these options, and then `script`, in a mount namespace
+/// that has the helper in `/sbin`.
+fn mount_from_fstab(farm: &Farm, url: &str, options: &str, script: &str) -> Outcome {
+    let dir = farm.dir().display();
+    let line =
+        format!("{url} {dir}/mnt/0 allmend _netdev,x-systemd.x=1,log={dir}/log/helper,{options} 0 0\n");
+    fs::write(farm.dir().join("fstab"), line).unwrap();
+    let script = format!(
+        "mount -t tmpfs none /sbin; ln -s {PROGRAM} /sbin/mount.allmend; ln -s {PROGRAM} /sbin/mount.fuse.allmend
+        mount --fstab fstab {dir}/mnt/0; {script}"
+    );
+    run_apart(farm, &script)
+}
+
+/// Runs `script` in a mount namespace of its own. There, `refused TEXT COMMAND...` expects a failure that says so.
+fn run_apart(farm: &Farm, script: &str) -> Outcome {
+    // With a process namespace of its own too, the node cannot outlive the test. But there it refuses a shared mount.
+    let shares_mounts = script.contains("--make-shared");
+    let processes: &[_] = if shares_mounts { &[] } else { &["--pid", "--kill-child", "--mount-proc"] };
+    const REFUSED: &str =
+        r#"refused() { if "${@:2}" 2>said; then exit 1; fi; grep "$1" said || { cat said; exit 1; }; }"#;
+    let script = format!("{REFUSED}; {script}");
+    let mut command = Command::new("unshare");
+    command.arg("--mount").args(processes).args(["bash", "-ec", &script]);
+    command.current_dir(farm.dir());
+    farm.run_command(command)
+}
+
+#[test]
+fn a_line_in_fstab_mounts_with_its_options_and_umount_leaves_cleanly() {
+    let (farm, _) = volume();
+    let script = format!(
+        "echo pixels > mnt/0/frame; findmnt mnt/0; {PROGRAM} status {}; umount mnt/0
+        until grep -q 'left the cluster' log/helper; do sleep 0.05; done",
+        farm.url()
+    );
+    let output =
+        mount_from_fstab(&farm, &farm.url(), "name=render17,cache-size=64M", &script).expect_success();
+    assert!(output.contains("render17") && output.contains("nosuid,nodev"), "{output}");
+    assert_eq!(fs::read(farm.mount(0).path("frame")).unwrap(), b"pixels\n");
+    farm.finish();
+}
+
+#[test]
+fn mount_fails_with_the_reason_if_an_option_is_wrong_or_the_node_cannot_start() {
+    let (farm, _) = volume();
+    let refusal = |url: &str, options| mount_from_fstab(&farm, url, options, "");
+    refusal(&farm.url(), "colour=red").expect_refusal("`colour=red` is not an option");
+    refusal(&farm.url(), "subdir=/absent").expect_refusal("no directory `absent`");
+    refusal(&farm.url(), "cache-size=lots").expect_refusal("such as 256M");
+    refusal(&farm.url(), "heartbeat-interval=1s").expect_refusal("half the lease");
+    refusal(&farm.url(), "suspect-after=5s").expect_refusal("at least as long as suspicion");
+    refusal("iscsi://127.0.0.1:1", "defaults").expect_refusal("127.0.0.1:1");
+}
+
+#[test]
+fn a_line_in_fstab_can_mount_one_directory_read_only() {
+    let (farm, _) = volume();
+    let other = farm.mount(1);
+    farm.shell("mkdir -p 1/shows/harbour; echo old >1/shows/harbour/frame");
+    let script = r#"[ "$(ls mnt/0) $(cat mnt/0/frame)" = "frame old" ]
+        refused Read-only touch mnt/0/frame
+        echo new >mnt/1/shows/harbour/frame; mv mnt/1/shows/harbour mnt/1/moved; mkdir mnt/1/moved/plates
+        [ "$(ls mnt/0 | xargs) $(cat mnt/0/frame)" = "frame plates new" ]
+        umount mnt/0
+        until grep -q 'left the cluster' log/helper; do sleep 0.05; done"#;
+    mount_from_fstab(&farm, &farm.url(), "ro,subdir=/shows/harbour", script).expect_success();
+    other.leave();
+    farm.finish();
+}
+
+#[test]
+fn a_mount_that_was_made_read_only_stays_so_after_a_crash() {
+    for option in ["--dev", "--oldest-kernel"] {
+        let farm = Farm::with(1, Setup { mount_options: vec![option], ..Setup::default() });
+        farm.shell("mount -i -o remount,ro 0");
+        farm.node(0).kill();
+        let refused = fs::write(farm.mount(0).path("frame"), "pixels").unwrap_err();
+        assert_eq!(refused.kind(), std::io::ErrorKind::ReadOnlyFilesystem);
+        farm.shell("mount -i -o remount,rw 0; touch 0/frame");
+        farm.finish();
+    }
+}
+
+#[test]
+fn a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running() {
+    let (farm, _) = volume();
+    let other = farm.mount(1);
+    // `mount` finds the helper by one name for what is in fstab, and by another for what is not.
+    let script = r#"
+        flags() { [ "$(findmnt -no VFS-OPTIONS mnt/0)" = "$1" ] || { findmnt mnt/0; exit 1; }; }
+        touch empty
+        for table in fstab empty; do
+            remount() { mount --fstab $table -o "remount$1" "$PWD/mnt/0"; }
+            remount ""; flags rw,nodev,noatime
+            refused "open for writing" remount ,ro 3>mnt/0/frame
+            remount ,ro; flags ro,nodev,noatime
+            refused "Read-only" touch mnt/0/frame
+            echo $table >mnt/1/frame; [ "$(cat mnt/0/frame)" = $table ]
+            remount ,rw,noexec; flags rw,nodev,noexec,noatime
+            mount --fstab empty -o remount,nosuid "$PWD/mnt/0"; flags rw,nosuid,nodev,noexec,noatime
+            refused "not an option" remount ,colour=red
+            remount ,allow-suid,exec,cache-size=1G 2>said; flags rw,nodev,noatime
+            grep "does not change.*cache-size=1G" said
+            echo pixels >mnt/0/frame
+        done
+        refused "no Allmend volume" /sbin/mount.allmend none /sbin -o remount,ro
+        [ $(grep -c ' mounted ' log/helper) = 1 ]
+        umount mnt/0
+        until grep -q 'left the cluster' log/helper; do sleep 0.05; done"#;
+    mount_from_fstab(&farm, &farm.url(), "allow-suid,name=render17", script).expect_success();
+    assert_eq!(fs::read(other.path("frame")).unwrap(), b"pixels\n");
+    farm.finish();
+}
+
+#[test]
+fn nosuid_and_nodev_win_over_options_that_allow_those() {
+    let (farm, _) = volume();
+    let script = "findmnt -no VFS-OPTIONS mnt/0; umount mnt/0
+        until grep -q 'left the cluster' log/helper; do sleep 0.05; done";
+    let output = mount_from_fstab(&farm, &farm.url(), "allow-suid,allow-dev,nosuid,nodev", script);
+    let flags = output.expect_success();
+    assert!(flags.contains("nosuid,nodev"), "{flags}");
+    farm.finish();
+}
+
+/// Runs `script` as root, where `user COMMAND...` runs as somebody else, and `/dev/fuse` is the script's to change.
+fn with_a_user(farm: &Farm, script: &str) -> Outcome {
+    let script = format!(
+        "exec 3<{PROGRAM}; mount -t tmpfs none /mnt; cd /mnt; install /proc/self/fd/3 allmend
+        mount -t tmpfs none /dev; mknod -m 666 /dev/fuse c 10 229; mknod -m 666 /dev/null c 1 3
+        user() {{ setpriv --reuid nobody --regid nogroup --clear-groups \"$@\"; }}
+        {script}"
+    );
+    run_apart(farm, &script)
+}
+
+#[test]
+fn an_ordinary_user_can_write_to_the_volume_that_up_made() {
+    let script = "user ./allmend up --dir farm --size 1G >log 2>&1 &
+        until grep -q Ctrl-C log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
+        refused 'one of your own' ./allmend mount $(cat farm/url) farm/mnt/0
+        user sh -ec 'echo hello >farm/mnt/0/greeting; cat farm/mnt/2/greeting'";
+    assert!(with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("hello\n"));
+}
+
+/// Such a node has no file handles with which to reach its own inodes.
+#[test]
+fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {
+    let script = r#"user ./allmend up --dir farm --size 1G >log 2>&1 &
+        until grep -q Ctrl-C log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
+        user perl -e 'open $cut, ">", "farm/mnt/1/file" and open $held, "<", "farm/mnt/0/file" or die;
+            for (9000, 5, 70000, 0) { truncate $cut, $_; print 0 + (sysseek($held, 0, 2) or die), " " }'"#;
+    assert!(
+        with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("9000 5 70000 0 ")
+    );
+}
+
+/// On an ordinary user's mounts, opens and closes a directory through one node, and counts how often `check` is wrong
+/// through another, after `prepare`. Other programs keep reading the directory's ACL there.
+///
+/// A stall of the machine can make a check outlast the lull: `and_even_if_that_programs_request_is_a_second_on_its_way` is
+/// about that. So a wrong one that ends a second after its `chmod` began gives way to two more rounds, but only if a
+/// witness on some processor lost half of that second too, 0.2 s of it at a stretch, and at most three times.
+fn misjudged_on_a_users_mount(prepare: &str, check: &str) -> String {
+    misjudged_with_failpoints("", "[0, 0o700] * 5", "1", prepare, check)
+}
+
+fn misjudged_with_failpoints(
+    failpoints: &str,
+    modes: &str,
+    lull: &str,
+    prepare: &str,
+    check: &str,
+) -> String {
+    let script = format!(
+        r#"echo '{failpoints}' >failpoints
+        user env ALLMEND_FAILPOINTS=/mnt/failpoints ./allmend up --dir farm --size 1G >log 2>&1 &
+        until grep -qs Ctrl-C log; do kill -0 $! || {{ cat log; exit 1; }}; sleep 0.05; done
+        python3 -c 'import ctypes, os, threading, time
+os.setgid(65534); os.setuid(65534); theirs, ours = "/mnt/farm/mnt/0/dir", "/mnt/farm/mnt/1/dir"
+os.mkdir(theirs); held = os.open(ours, 0)
+for _ in range(3):
+    if not os.fork():
+        while True:
+            try: os.getxattr(held, "system.posix_acl_access")
+            except OSError: pass
+os.close(held); {prepare}; wrong = excused = 0; modes = {modes}
+stalls = {{processor: [] for processor in os.sched_getaffinity(0)}}
+def witness(processor, woke):
+    os.sched_setaffinity(0, [processor])
+    while True:
+        time.sleep(0.05); before, woke = woke, time.monotonic()
+        stalls[processor].append((before + 0.05, woke))
+def stalled(began, ended):
+    lost = [[max(0, min(b, ended) - max(a, began)) for a, b in it] for it in stalls.values()]
+    return any(sum(it) >= 0.5 and max(it) > 0.2 for it in lost)
+for it in stalls: threading.Thread(target=witness, args=(it, time.monotonic()), daemon=True).start()
+for mode in modes:
+    began = time.monotonic(); os.chmod(theirs, mode)
+    for _ in range(2):
+        if {check} != bool(mode):
+            ended = time.monotonic(); time.sleep(1)
+            if ended - began >= {lull} and stalled(began, ended) and excused < 3:
+                excused += 1; modes += [0, 0o700]; os.write(2, b"a stall has excused a check\n")
+            else: wrong += 1
+        time.sleep(0.25); began = time.monotonic()
+print("misjudged", wrong)'"#
+    );
+    with_a_user(&Farm::empty(Setup::default()), &script).expect_success().trim().to_owned()
+}
+
+#[test]
+fn an_ordinary_users_mount_goes_by_the_mode_that_another_node_has_set() {
+    assert_eq!(misjudged_on_a_users_mount("pass", "os.access(ours, os.R_OK)"), "misjudged 0");
+    let let_node_trace_us = "os.chdir(ours); ctypes.CDLL(None).prctl(4, 1, 0, 0, 0)";
+    assert_eq!(misjudged_on_a_users_mount(let_node_trace_us, r#"os.path.exists("..")"#), "misjudged 0");
+}
+
+#[test]
+fn so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace() {
+    assert_eq!(misjudged_on_a_users_mount("os.chdir(ours)", r#"os.path.exists("..")"#), "misjudged 0");
+}
+
+#[test]
+fn and_even_if_that_programs_request_is_a_second_on_its_way() {
+    allmend_env::known_race("a-users-mount-goes-by-an-old-mode", "misjudged", || {
+        let (slow, check) = ("fuse.getattr.begin sleep:1200", r#"os.path.exists("..")"#);
+        assert_eq!(misjudged_with_failpoints(slow, "[0]", "1e9", "os.chdir(ours)", check), "misjudged 0");
+    });
+}
+
+/// Runs `script` with a volume, where `start COMMAND...` waits until the node has mounted, `crash` kills it,
+/// and `replaced` expects one mount on `own`, which works.
+fn with_remounts(script: &str) {
+    let farm = Farm::new(0);
+    let url = farm.url();
+    let script = format!(
+        r#"mount="./allmend mount {url}"; install -d -o nobody own
+        start() {{ : >log; "$@" >log 2>&1 & node=$!
+            until grep -q ' mounted ' log; do kill -0 $node || {{ cat log; exit 1; }}; sleep 0.05; done; }}
+        crash() {{ kill -9 $node; wait $node || true; }}
+        replaced() {{ "$@" stat -f own; [ $("$@" grep -c ' /mnt/own .*nosuid,nodev,noatime.* fuse.allmend {url} ' /proc/self/mountinfo) = 1 ]; }}
+        {script}"#
+    );
+    with_a_user(&farm, &script).expect_success();
+}
+
+#[test]
+fn a_users_dead_mount_outlasts_a_failed_attempt_and_is_then_replaced() {
+    with_remounts(
+        "mount=\"setpriv --reuid nobody --regid nogroup --clear-groups $mount\"
+        start $mount own; crash
+        refused 127.0.0.1:1 user ./allmend mount iscsi://127.0.0.1:1 own
+        refused 'not connected' user stat -f own
+        start $mount own/; replaced user",
+    );
+}
+
+/// Fails if a user's node uses its mount, after `setup`, while it saves stores. Each use could make `fusermount3 -u` fail.
+fn save_a_users_stores(setup: &str) {
+    // The mapping goes through a second mount. `MNT_EXPIRE` unmounts the first if nobody has used it since the last try.
+    with_remounts(&format!(
+        r#"{setup}
+        start $mount own; chmod 777 own; kill $node; wait $node
+        start setpriv --reuid nobody --regid nogroup --clear-groups $mount own
+        mkdir second; mount --bind own second
+        python3 -c 'import ctypes, mmap, os, sys, time
+(stored, has_stored), (looked, has_looked) = os.pipe(), os.pipe()
+if not os.fork():
+    os.setgid(65534); os.setuid(65534); fd = os.open("second/file", os.O_CREAT | os.O_RDWR); os.write(fd, b"old")
+    mapping = mmap.mmap(fd, 3); mapping[:] = b"new"; os.close(has_stored); os.close(has_looked); os.read(looked, 1); os._exit(0)
+os.close(has_stored); os.read(stored, 1)
+expire = lambda: ctypes.CDLL(None).umount2(b"own", 4)
+expire(); time.sleep(1); was_used = expire(); os.close(has_looked); assert os.wait()[1] == 0
+sys.exit("the node has used its mount" if was_used else 0)'"#
+    ));
+}
+
+#[test]
+fn a_users_node_that_saves_stores_never_uses_its_mount() {
+    let mut probe = Command::new("setpriv");
+    probe.args("--reuid nobody --regid nogroup --clear-groups unshare --user --mount true".split(' '));
+    if !probe.status().unwrap().success() {
+        return allmend_env::skipped("an ordinary user may have no namespaces here");
+    }
+    save_a_users_stores("");
+}
+
+#[test]
+fn nor_does_it_where_users_may_have_no_namespaces() {
+    allmend_env::known_race("own-syncfs-made-umount-fail", "the node has used its mount", || {
+        // The kernel gives none to a process whose root is covered.
+        save_a_users_stores("mount --rbind / /");
+    });
+}
+
+#[test]
+fn a_dead_mount_is_replaced_on_the_oldest_kernel_and_so_is_a_pile_of_them() {
+    with_remounts(
+        "start $mount own; crash; start $mount own --oldest-kernel; replaced
+        mount --bind own own; crash; start $mount own/; replaced",
+    );
+}
+
+/// Under systemd mounts are shared, and many services have a namespace of their own.
+#[test]
+fn mount_replaces_a_dead_mount_in_every_namespace_that_shows_it() {
+    const FIRST_PID_NAMESPACE: &str = "pid:[4026531836]";
+    if fs::read_link("/proc/self/ns/pid").unwrap().as_os_str() != FIRST_PID_NAMESPACE {
+        return allmend_env::skipped("a node in this PID namespace refuses a shared mount");
+    }
+    with_remounts(
+        r#"trap 'kill $node $service || true; umount -l /mnt/own' EXIT; mount --make-shared /mnt; start $mount own
+        unshare --mount --propagation slave sh -c 'touch apart; exec sleep 600' & service=$!
+        until [ -e apart ]; do sleep 0.05; done; crash
+        mount -t tmpfs none /sbin; ln -s /mnt/allmend /sbin/mount.allmend
+        echo "${mount##* } /mnt/own allmend log=/mnt/log 0 0" >fstab; mount --fstab fstab /mnt/own
+        replaced; replaced nsenter --target $service --mount --wd"#,
+    );
+}
+
+#[test]
+fn whoever_cannot_mount_is_told_what_to_do_before_the_disk_is_touched() {
+    let script = "mkdir roots; install -d -o nobody own; mount='./allmend mount iscsi://127.0.0.1:1'
+        refused 'directory of your own' user $mount roots
+        refused 'use sudo' user $mount own --suid
+        chmod 600 /dev/fuse; refused 'mode 666' user $mount own
+        rm /dev/fuse; refused 'modprobe fuse' $mount own";
+    with_a_user(&Farm::empty(Setup::default()), script).expect_success();
+}
+
+#[test]
+fn a_secret_in_the_url_is_refused_and_not_repeated() {
+    let outcome = Farm::empty(Setup::default()).run(["status", "iscsi://farm:correct-horse@127.0.0.1"]);
+    assert!(!outcome.output.contains("horse"), "{outcome:?}");
+    outcome.expect_refusal("--chap-file");
+}
+
+/// The test plays systemd's part, by the unit's own settings.
+#[test]
+fn the_units_command_says_when_it_is_ready_fails_when_fenced_and_then_mounts_again() {
+    let (farm, dir) = volume();
+    let setting = |key| UNIT.lines().find_map(|line| line.strip_prefix(key)).unwrap();
+    assert_eq!((setting("Type="), setting("Restart=")), ("notify", "on-failure"));
+    let address = farm.dir().join("notify");
+    let socket = UnixDatagram::bind(&address).unwrap();
+    socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
+    let start = || {
+        let mut command = Command::new("bash");
+        command.args(["-c", &format!("exec {}", setting("ExecStart=").replace("/usr/bin/allmend", PROGRAM))]);
+        command.env("URL", farm.url()).env("DIR", &dir).env("OPTIONS", "--name render17");
+        command.env("NOTIFY_SOCKET", &address);
+        let (node, mut message) = (farm.start(command), [0; 64]);
+        assert!(socket.recv(&mut message).is_ok() && message.starts_with(b"READY=1"), "{}", node.log());
+        node
+    };
+
+    let first = start();
+    fs::write(dir.join("frame"), "pixels").unwrap();
+    farm.must(["fence", &farm.url(), "render17"]);
+    let code = first.wait().code().unwrap().to_string();
+    assert!(code != "0" && code != setting("RestartPreventExitStatus="));
+    wait_until("the dead mount to fail", || fs::read(dir.join("frame")).is_err());
+
+    let second = start();
+    assert_eq!(fs::read(dir.join("frame")).unwrap(), b"pixels");
+    second.wait_for_log("as node 0.2");
+    assert!(second.terminate().success());
+    farm.finish();
+}
+
+#[test]
+fn every_command_has_a_man_page_with_an_example_and_bash_completes_it() {
+    let (farm, _) = volume();
+    let manual = farm.dir().join("manual");
+    let mut command = allmend(["manual"]);
+    command.arg(&manual);
+    farm.run_command(command).expect_success();
+    for name in ["allmend-mount", "allmend-disk-serve", "mount.allmend"] {
+        assert!(manual.join(format!("man8/{name}.8")).exists(), "{name} has no page");
+    }
+    for page in fs::read_dir(manual.join("man8")).unwrap().map(|entry| entry.unwrap().path()) {
+        let text = fs::read_to_string(&page).unwrap();
+        assert!(text.contains("Example"), "{page:?} has no example");
+    }
+    let complete = "set +u; source ../manual/allmend.bash; COMP_WORDS=(allmend mount --metr) COMP_CWORD=2
+        _allmend allmend --metr mount; echo $COMPREPLY";
+    assert_eq!(farm.shell(complete), "--metrics\n");
+}

@@ -1,0 +1,12 @@
+//! Each command, as an administrator meets it.
+
+mod disk;
+mod fsck;
+mod growing;
+mod installing;
+mod measuring;
+mod mounting;
+mod other_target;
+mod status;
+mod torture;
+mod watching;

@@ -1,0 +1,192 @@
+//! A volume's whole life on a target that we did not write. It destroys what is on that disk.
+//!
+//! `scripts/test-against-lio` runs this on Linux's own. For any other, name it in `ALLMEND_TEST_DISK`, and
+//! its secret's file in `ALLMEND_TEST_CHAP`, and pass `--ignored`.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::net::TcpStream;
+use std::os::unix::fs::FileExt;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use crate::common::*;
+use allmend_device::{PathState, PathStatus};
+use allmend_iscsi::wire::scsi::access_state::{OPTIMIZED, STANDBY, TRANSITIONING};
+use allmend_iscsi::{Chap, Options};
+
+fn frame(number: usize) -> Vec<u8> {
+    contents(number as u64, 100 + number % 7 * 3000)
+}
+
+fn publish(node: &Node, number: usize) -> io::Result<()> {
+    let path = node.path(format!("frames/{number}"));
+    let mut file = File::create(path.with_extension("tmp"))?;
+    file.write_all(&frame(number))?;
+    fs::rename(path.with_extension("tmp"), path)?;
+    file.sync_all()
+}
+
+fn setting(name: &str) -> String {
+    std::env::var(name).unwrap_or_else(|_| panic!("set {name}"))
+}
+
+/// Enables or disables one of the array's two portal groups, and sets its ALUA state.
+fn switch(group: usize, is_enabled: bool, access_state: u8) {
+    let mut stream = TcpStream::connect(setting("ALLMEND_TEST_SWITCH")).unwrap();
+    writeln!(stream, "{group} {} {access_state}", u8::from(is_enabled)).unwrap();
+    assert_eq!(io::read_to_string(stream).unwrap(), "done\n");
+}
+
+#[test]
+#[ignore = "needs another target"]
+fn a_volume_survives_a_kill_and_fences_a_paused_writer() {
+    live_through(&Farm::on_disk(setting("ALLMEND_TEST_DISK")), |_| {});
+}
+
+/// The node is killed, and the paused one fenced, while one group is away. The paused one wakes to both.
+#[test]
+#[ignore = "needs another target, with two portal groups"]
+fn so_it_does_while_each_of_two_portal_groups_goes_away_in_turn() {
+    let farm = Farm::on_disk(setting("ALLMEND_TEST_ARRAY"));
+    let has_paths = |count: u64| {
+        let status =
+            farm.must(["status", &farm.url(), "--json", "--chap-file", &setting("ALLMEND_TEST_CHAP")]);
+        let status: serde_json::Value = serde_json::from_str(&status[status.find('{').unwrap()..]).unwrap();
+        let slots = status["slots"].as_array().unwrap().iter();
+        slots.filter(|slot| slot["state"] == "active").all(|slot| slot["paths"] == count)
+    };
+    let restore = |group| {
+        switch(group, true, OPTIMIZED);
+        wait_until("every node to be registered on both paths", || has_paths(2));
+    };
+    [1, 2].into_iter().for_each(|group| switch(group, true, OPTIMIZED));
+    live_through(&farm, |moment| match moment {
+        Moment::AtWork(wait_for_frames) => {
+            for (is_enabled, state) in
+                [(false, OPTIMIZED), (true, STANDBY), (true, TRANSITIONING), (false, OPTIMIZED)]
+            {
+                for group in [1, 2] {
+                    switch(group, is_enabled, state);
+                    wait_for_frames();
+                    restore(group);
+                    wait_for_frames();
+                }
+            }
+            switch(1, false, OPTIMIZED);
+        }
+        Moment::Paused => {
+            restore(1);
+            switch(2, false, OPTIMIZED);
+        }
+        Moment::Fenced => restore(2),
+    });
+}
+
+#[test]
+#[ignore = "needs another target, with two portal groups"]
+fn writes_in_flight_on_a_portal_group_that_goes_away_are_drained_from_the_other() {
+    [1, 2].into_iter().for_each(|group| switch(group, true, OPTIMIZED));
+    let options =
+        Options { chap: Chap::from_file(setting("ALLMEND_TEST_CHAP").as_ref()).ok(), ..Options::default() };
+    allmend_env::block_on(async {
+        let disk =
+            allmend_iscsi::connect(&setting("ALLMEND_TEST_ARRAY").parse().unwrap(), options).await.unwrap();
+        disk.register(7).await.and(disk.reserve().await).unwrap();
+        let registrations = async || disk.read_keys().await.unwrap().iter().filter(|key| **key == 7).count();
+        for group in [1, 2, 1, 2] {
+            // A path is listed before it is admitted, and a write that was sent before that needs a reset.
+            let is_active = |path: &PathStatus| path.state == PathState::Active;
+            while registrations().await < 2 || !disk.stats().paths.iter().all(is_active) {}
+            let failovers = disk.stats().failovers;
+            let switched = std::thread::spawn(move || switch(group, false, OPTIMIZED));
+            let lane = async |offset: u64| {
+                while !switched.is_finished() {
+                    let data = contents(allmend_env::random(), 1 << 16);
+                    disk.write(offset, data.clone().into()).await.unwrap();
+                    assert!(disk.read(offset, data.len()).await.unwrap() == data);
+                }
+            };
+            futures::future::join_all((1..=32).map(|number| lane(number << 20))).await;
+            assert_eq!((disk.stats().failovers, registrations().await), (failovers + 1, 1));
+            switch(group, true, OPTIMIZED);
+        }
+        assert_eq!(disk.stats().resets, 0);
+        disk.unregister().await.unwrap();
+    });
+}
+
+enum Moment<'a> {
+    /// With the means to wait for more work to be done.
+    AtWork(&'a dyn Fn()),
+    Paused,
+    Fenced,
+}
+
+fn live_through(farm: &Farm, at: impl Fn(Moment)) {
+    let (url, chap) = (farm.url(), setting("ALLMEND_TEST_CHAP"));
+    let mkfs = ["mkfs", &url, "--force", "--slots", "6", "--journal-size", "4M"];
+    let wrong = farm.dir().join("wrong-secret");
+    fs::write(&wrong, "farm:not-the-right-secret").unwrap();
+    fs::set_permissions(&wrong, std::os::unix::fs::PermissionsExt::from_mode(0o600)).unwrap();
+    farm.run(mkfs).expect_refusal("CHAP");
+    farm.run(mkfs.iter().chain(&["--chap-file", wrong.to_str().unwrap()])).expect_refusal("CHAP");
+    farm.must(mkfs.iter().chain(&["--chap-file", &chap]));
+    let mount = |index| {
+        let node = farm.spawn(index, |mount| _ = mount.args(["--chap-file", &chap]));
+        node.wait_until_mounted();
+        node
+    };
+    let nodes = [0, 1, 2, 3].map(mount);
+    fs::create_dir(nodes[0].path("frames")).unwrap();
+    fs::write(nodes[0].path("scene"), [b'0'; 1 << 16]).unwrap();
+
+    let (next, done, confirmed) = (AtomicUsize::new(0), AtomicBool::new(false), Mutex::new(Vec::new()));
+    let render = |index: usize| {
+        while !done.load(SeqCst) {
+            let number = next.fetch_add(1, SeqCst);
+            publish(&nodes[index], number)?;
+            confirmed.lock().unwrap().push(number);
+            // The disk is small.
+            std::thread::sleep(std::time::Duration::from_millis(20));
+        }
+        io::Result::Ok(())
+    };
+    let wait_for_frames = || {
+        let before = confirmed.lock().unwrap().len();
+        wait_until("more frames", || confirmed.lock().unwrap().len() > before + 40);
+    };
+    let scene = |index: usize| File::options().write(true).open(nodes[index].path("scene")).unwrap();
+    std::thread::scope(|scope| {
+        let renderers = [0, 1, 3].map(|index| scope.spawn(move || render(index)));
+        wait_for_frames();
+        at(Moment::AtWork(&wait_for_frames));
+        nodes[3].kill();
+        wait_for_frames();
+
+        // It stops with a write to the scene in its hands, which only the target can refuse.
+        let zombie = scene(2);
+        zombie.write_all_at(&[b'1'; 1 << 16], 0).and_then(|()| zombie.sync_all()).unwrap();
+        nodes[2].set_failpoints("fs.write_back.before_data stop");
+        let late =
+            scope.spawn(move || zombie.write_all_at(&[b'2'; 1 << 16], 0).and_then(|()| zombie.sync_all()));
+        nodes[2].wait_until_paused();
+        at(Moment::Paused);
+        let heir = scene(1);
+        heir.write_all_at(&[b'3'; 1 << 16], 0).and_then(|()| heir.sync_all()).unwrap();
+        at(Moment::Fenced);
+        nodes[2].resume();
+        assert!(late.join().unwrap().is_err() && !nodes[2].wait().success());
+        wait_for_frames();
+        done.store(true, SeqCst);
+        assert_eq!(renderers.map(|renderer| renderer.join().unwrap().is_ok()), [true, true, false]);
+    });
+
+    let fresh = mount(3);
+    assert!(fs::read(fresh.path("scene")).unwrap() == [b'3'; 1 << 16], "a fenced node wrote");
+    for &number in confirmed.lock().unwrap().iter() {
+        assert!(fs::read(fresh.path(format!("frames/{number}"))).unwrap() == frame(number), "frame {number}");
+    }
+    farm.unmount_all();
+    farm.must(["fsck", &url, "--chap-file", &chap]);
+}

@@ -1,0 +1,77 @@
+//! Real clusters for tests: a disk process and node processes with real mounts. Needs root.
+//!
+//! ```ignore
+//! let farm = Farm::new(2);
+//! fs::write(farm.path(0, "frame"), "pixels")?;
+//! farm.node(0).kill();
+//! assert_eq!(fs::read(farm.path(1, "frame"))?, b"pixels");
+//! farm.finish();
+//! ```
+
+#![allow(unsafe_code, reason = "starting processes and mapping files")]
+
+mod farm;
+pub mod hangs;
+mod mapping;
+pub mod network;
+mod node;
+mod process;
+
+use std::time::{Duration, Instant};
+
+pub use farm::{Farm, Outcome, Setup, allmend};
+pub use mapping::Mapping;
+pub use node::Node;
+pub use process::{Process, Signal};
+
+const POLL: Duration = Duration::from_millis(2);
+
+/// Longer than anything may take, on any machine.
+const PATIENCE: Duration = Duration::from_secs(60);
+
+/// Polls until `check` has something to return.
+#[track_caller]
+pub fn wait_for<T>(what: &str, mut check: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = check() {
+            return found;
+        }
+        assert!(began.elapsed() < PATIENCE, "gave up waiting for {what}");
+        std::thread::sleep(POLL.max(began.elapsed() / 50));
+    }
+}
+
+#[track_caller]
+pub fn wait_until(what: &str, mut check: impl FnMut() -> bool) {
+    wait_for(what, || check().then_some(()));
+}
+
+pub fn cores() -> usize {
+    std::thread::available_parallelism().map_or(2, usize::from)
+}
+
+/// Runs `work(0)` to `work(count - 1)` side by side.
+pub fn in_parallel<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
+    std::thread::scope(|scope| {
+        let work = &work;
+        let threads: Vec<_> = (0..count).map(|index| scope.spawn(move || work(index))).collect();
+        threads
+            .into_iter()
+            .map(|thread| thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)))
+            .collect()
+    })
+}
+
+/// Bytes that follow from `seed`, and in which no two blocks are alike.
+pub fn contents(seed: u64, len: usize) -> Vec<u8> {
+    let word = |index: u64| {
+        (seed.wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ index).wrapping_add(1).wrapping_mul(0xd6e8_feb8_6659_fd93)
+    };
+    (0..).flat_map(|index| word(index).to_be_bytes()).take(len).collect()
+}
+
+/// Whether one of this process's threads is waiting for a lock in the kernel.
+pub fn waits_for_lock(thread: std::num::NonZeroI32) -> bool {
+    std::fs::read_to_string(format!("/proc/self/task/{thread}/stat")).is_ok_and(|stat| stat.contains(") D "))
+}

@@ -1,0 +1,27 @@
+//! No write is lost and no answer is wrong, whichever system call asks and however the node is confined.
+//!
+//! Each test is a scenario that counts its wrong answers, and a local file system gives none. Most are races, so they
+//! are short by default. `ALLMEND_TEST_LONG=1` runs each for minutes, on every [kind](rig::Kind) of mount, and
+//! `ALLMEND_TEST_KINDS=Ordinary,Local` chooses the kinds. Add `--nocapture` to see the counts of those that pass.
+
+mod access;
+mod appends;
+mod attributes;
+mod closing;
+mod copies;
+mod crashes;
+mod fine_print;
+mod foreign;
+mod lock_waits;
+mod mappings;
+mod names;
+mod one_inode;
+mod rare_calls;
+mod rig;
+mod rights;
+mod rings;
+mod saving;
+mod sizes;
+mod strays;
+mod syncing;
+mod unasked;

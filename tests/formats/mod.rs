@@ -1,0 +1,215 @@
+//! Every later version must read the volumes in this directory. **Never change or remove one.**
+//!
+//! Each is an image of a whole disk, and beside it is a listing of all that a program saw there. It was taken just
+//! after its nodes were killed, so it has journals to replay and an orphan to free. A `.faults` file names the sectors
+//! that its disk could not read or write.
+//!
+//! | volume | what it adds |
+//! |---|---|
+//! | `format-2` | files of every kind |
+//! | `format-2-worn` | unfinished holes, a growth, a spare in use, a moved control sector and the superblock's stand-in |
+//! | `format-2-worn-half-repaired` | the mark of an unfinished repair |
+//!
+//! When the format gains a feature, teach `freeze_a_volume` to use it, and add a volume:
+//!
+//! ```text
+//! ALLMEND_FREEZE=NAME cargo test -p allmend --test system formats -- --ignored
+//! ```
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::common::*;
+use allmend_format::{BLOCK_BYTES, Plan, SECTOR_BYTES, Slot, Superblock};
+
+/// How the name of a volume ends that was frozen in the middle of a repair.
+const HALF_REPAIRED: &str = "-half-repaired";
+
+/// A blank disk of the size that `image` has in its header.
+fn disk_for(image: &Path) -> Farm {
+    let bytes = u64::from_be_bytes(fs::read(image).unwrap()[24..32].try_into().unwrap());
+    Farm::unformatted(Setup { size: bytes.to_string().leak(), ..Setup::default() })
+}
+
+/// Makes something of every kind. Node 1 takes some locks, so that those blocks go home. The rest stay in the journal.
+const POPULATE: &str = r#"
+    mkdir -p 0/shots/010 0/wide; cd 0
+    : >empty; echo 'a few bytes, in the inode' >inline; seq 20000 >blocks
+    for piece in $(seq 0 2 500); do echo $piece | dd of=sparse bs=4096 seek=$piece conv=notrunc status=none; done
+    fallocate -l 1M unwritten; echo middle | dd of=unwritten bs=4096 seek=100 conv=notrunc status=none
+    for name in $(seq 200); do ln inline wide/a-name-long-enough-to-need-several-blocks-$name; done
+    ln -s shots/010 symlink; mkfifo fifo; mknod device c 1 3; touch "$(printf 'n%.0s' $(seq 255))"
+    setfattr -n user.small -v pixels blocks; setfattr -n user.large -v "$(seq -s. 1500)" blocks
+    setfacl -m u:7012:rw,g:7000:r inline; setfacl -dm g:7000:rwx shots
+    chown 7012:7000 shots/010; chmod 2775 shots/010; touch -d '2001-02-03 04:05:06.789 UTC' empty
+    cd ..; cat 1/blocks 1/inline >/dev/null
+    seq 3000 >1/shots/010/frame.part; mv 1/shots/010/frame.part 1/shots/010/frame; echo more >>0/blocks
+"#;
+
+/// Makes two files that are to get `HOLES`, and beside each what it must then read as.
+const BEFORE_HOLES: &str = r#"
+    cd 0; seq 9000 >zeroed
+    for piece in $(seq 0 2 400); do printf %4000s $piece | dd of=punched bs=4096 seek=$piece conv=notrunc status=none; done
+    cp punched punched.due; dd if=/dev/zero of=punched.due bs=1000 seek=1 count=1638 conv=notrunc status=none
+    cp zeroed zeroed.due; dd if=/dev/zero of=zeroed.due bs=1000 seek=1 count=30 conv=notrunc status=none
+"#;
+
+/// What each node is killed in.
+const HOLES: [[&str; 4]; 2] =
+    [["--punch-hole", "-o1000", "-l1638000", "punched"], ["--zero-range", "-o1000", "-l30000", "zeroed"]];
+
+/// Lists all that a program can see, but for inode numbers and the sizes of directories.
+const LIST: &str = r#"
+    export LC_ALL=C TZ=UTC; cd 0
+    find . -type d -printf '%p %M %U:%G %T+\n' -o -printf '%p %M %U:%G %T+ %n %s %l\n' | grep -v ^./wide/ | sort
+    stat -c '%n %t:%T' device; ls wide | cksum
+    find . -type f -not -path './wide/*' | sort | xargs cksum
+    find . -not -path './wide/*' | sort | xargs getfattr -hd -m - -e base64 | cut -c1-200
+    getfattr --only-values -n user.large blocks | cksum
+"#;
+
+fn specimens() -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/formats")
+}
+
+fn lun(farm: &Farm) -> String {
+    format!("{}/iqn.2026-01.org.allmend:disk/0", farm.url())
+}
+
+fn set_fault(farm: &Farm, fault: &str) {
+    farm.must(["disk", "faults", "--dir", farm.dir().join("disk").to_str().unwrap(), fault]);
+}
+
+const READS: &str = r#""reads":true,"writes":false"#;
+const WRITES: &str = r#""reads":false,"writes":true"#;
+const BOTH: &str = r#""reads":true,"writes":true"#;
+
+/// The fault that makes each of `sectors`, given by its offset, fail those commands.
+fn bad_sectors(sectors: &[(u64, &str)]) -> String {
+    let range =
+        |(offset, fails): &(u64, &str)| format!(r#"{{"offset":{offset},"bytes":{SECTOR_BYTES},{fails}}}"#);
+    format!("bad_ranges=[{}]", Vec::from_iter(sectors.iter().map(range)).join(","))
+}
+
+/// To have the disk fail sector 0 would show that too, but would cost every command ten seconds.
+fn expect_stand_in_in_its_place(farm: &Farm, image: &Path) {
+    let raw = farm.dir().join("raw");
+    farm.shell(&format!("qemu-img dd -O raw bs=1M count=4 if={} of={}", image.display(), raw.display()));
+    let bytes = fs::read(raw).unwrap();
+    if Superblock::decode(&bytes[..BLOCK_BYTES]).unwrap().is_moved() {
+        assert_eq!(bytes[Superblock::STAND_IN_OFFSET as usize..][..SECTOR_BYTES], bytes[..SECTOR_BYTES]);
+    }
+}
+
+#[track_caller]
+fn repair(farm: &Farm, options: &[&str]) {
+    let outcome = farm.run([&["fsck", &farm.url(), "--repair"], options].concat());
+    assert_eq!(outcome.status.code(), Some(1), "{}", outcome.output);
+}
+
+#[test]
+fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
+    let paths = fs::read_dir(specimens()).unwrap().map(|entry| entry.unwrap().path());
+    let images = Vec::from_iter(paths.filter(|path| path.extension().is_some_and(|it| it == "qcow2")));
+    assert!(!images.is_empty());
+    in_parallel(images.len(), |index| {
+        let image = &images[index];
+        let farm = disk_for(image);
+        fs::create_dir(farm.dir().join("mnt")).unwrap();
+        farm.shell(&format!(
+            "qemu-img convert -n --target-is-zero -O raw {} {}",
+            image.display(),
+            lun(&farm)
+        ));
+        expect_stand_in_in_its_place(&farm, image);
+        if let Ok(fault) = fs::read_to_string(image.with_extension("faults")) {
+            set_fault(&farm, fault.trim());
+        }
+        // The new disk has no reservation, so it takes an `fsck` before anything can mount.
+        if image.file_stem().unwrap().to_str().unwrap().ends_with(HALF_REPAIRED) {
+            farm.run(["fsck", &farm.url()]).expect_refusal("a repair was begun and not finished");
+            repair(&farm, &[]);
+        } else {
+            let report = farm.must(["fsck", &farm.url()]);
+            assert!(report.contains("replay"), "{report}");
+        }
+        farm.mount(0);
+        assert_eq!(farm.shell(LIST), fs::read_to_string(image.with_extension("txt")).unwrap(), "{image:?}");
+        farm.shell("cd 0; seq 9000 >>blocks; mv sparse shots/010; rm -r wide; seq 9000 >new");
+        farm.finish();
+    });
+}
+
+#[test]
+#[ignore = "it adds volumes to the repository"]
+fn freeze_a_volume() {
+    let name = std::env::var("ALLMEND_FREEZE").unwrap();
+    let images = ["", HALF_REPAIRED].map(|end| specimens().join(format!("{name}{end}.qcow2")));
+    assert!(!images.iter().any(|image| image.exists()), "a frozen volume is never replaced");
+    let mut farm = Farm::unformatted(Setup { size: "256M", ..Setup::default() });
+    farm.must(["mkfs", &farm.url(), "--slots", "2", "--journal-size", "4M"]);
+    farm.enlarge_disk("384M");
+    farm.must(["fsck", &farm.url()]);
+    farm.must(["grow", &farm.url(), "--slots", "3"]);
+
+    // A repair moves two sectors that cannot be read, and a spare takes the place of one that cannot be written.
+    let plan = Plan { slots: Some(2), journal_bytes: Some(4 << 20) };
+    let layout = Superblock::plan(256 << 20, plan, || 1).unwrap();
+    let (control, root) = (layout.control_offset(Slot(0)), layout.root().block().offset());
+    set_fault(&farm, &bad_sectors(&[(0, READS), (control, READS)]));
+    repair(&farm, &["--lost-sectors", &format!("0,{}", control / SECTOR_BYTES as u64)]);
+    set_fault(&farm, &bad_sectors(&[(root, WRITES)]));
+
+    (0..2).for_each(|node| _ = farm.mount(node));
+    farm.shell(BEFORE_HOLES);
+    farm.shell(POPULATE);
+    fs::write(farm.path(0, "orphan"), contents(0, 5000)).unwrap();
+    let orphan = File::open(farm.path(0, "orphan")).unwrap();
+    fs::remove_file(farm.path(0, "orphan")).unwrap();
+    farm.shell("sync 0 1; cat 1/zeroed >/dev/null");
+    let begin_hole = |node: usize| {
+        // The first write only tries the edges. The second would zero them.
+        farm.node(node).set_failpoints("fs.write_back.before_data hold 1");
+        let mut fallocate = Command::new("fallocate");
+        fallocate.args(&HOLES[node][..3]).arg(farm.path(node, HOLES[node][3]));
+        let call = farm.start(fallocate);
+        farm.node(node).wait_for_failpoint("fs.write_back.before_data");
+        call
+    };
+    let calls = [0, 1].map(begin_hole);
+    (0..2).for_each(|node| farm.node(node).kill());
+    drop((orphan, calls));
+    let freeze = |image: &Path| {
+        set_fault(&farm, "bad_ranges=[]");
+        farm.shell(&format!("qemu-img convert -O raw {} ../raw", lun(&farm)));
+        // The commits lie in each ring's first mebibyte. The rest is the reserve's filler, which does not compress.
+        let raw = File::options().write(true).open(farm.dir().join("raw")).unwrap();
+        for ring in [0, 1].map(|slot| layout.journal_area(Slot(slot))) {
+            raw.write_all_at(&vec![0; (3 << 20) - BLOCK_BYTES], ring.start + (1 << 20)).unwrap();
+        }
+        farm.shell(&format!(
+            "qemu-img convert -c -f raw -O qcow2 -o cluster_size=4096 ../raw {}",
+            image.display()
+        ));
+        let fault = bad_sectors(&[(control, BOTH), (root, BOTH)]);
+        set_fault(&farm, &fault);
+        fs::write(image.with_extension("faults"), fault + "\n").unwrap();
+    };
+    freeze(&images[0]);
+
+    let (disk, failpoints) = (farm.dir().join("disk"), farm.dir().join("failpoints"));
+    let ledger = layout.ledger_page(Slot(2), 0).offset().to_string();
+    farm.must(["disk", "flip", "--dir", disk.to_str().unwrap(), &ledger, "0"]);
+    fs::write(&failpoints, "fsck.repair.before_inodes kill").unwrap();
+    let mut doomed = allmend(["fsck", &farm.url(), "--repair"]);
+    doomed.env("ALLMEND_FAILPOINTS", failpoints);
+    farm.run_command(doomed).expect_refusal("failpoint fsck.repair.before_inodes");
+    freeze(&images[1]);
+
+    repair(&farm, &[]);
+    farm.mount(0);
+    farm.shell("cd 0; cmp punched punched.due; cmp zeroed zeroed.due");
+    images.iter().for_each(|image| fs::write(image.with_extension("txt"), farm.shell(LIST)).unwrap());
+}
