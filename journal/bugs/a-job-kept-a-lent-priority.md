@@ -15,7 +15,7 @@ Any value below the thread's former one is taken back, from the thread and from 
 
 ## Test
 
-`a_thread_keeps_nothing_of_a_loan_by_giving_up_a_part_or_by_taking_another_number`, in `crates/fuse/src/kernel/priority.rs`.
+`a_thread_keeps_nothing_of_a_loan_by_giving_up_a_part_or_by_taking_another_number`, in `crates/mount/src/callers/priority.rs`.
 
 ## Cost
 

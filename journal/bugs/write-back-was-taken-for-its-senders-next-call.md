@@ -19,4 +19,4 @@ A write-back has no thread, whatever its header says (`Request::parse`).
 
 ## Test
 
-`a_write_back_is_no_sign_of_the_thread_that_it_names`, in `crates/fuse/src/kernel/request.rs`.
+`a_write_back_is_no_sign_of_the_thread_that_it_names`, in `crates/fuse/src/protocol/request.rs`.

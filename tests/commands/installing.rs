@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crate::common::{Farm, Outcome, Setup, allmend, wait_until};
 
-const UNIT: &str = include_str!("../../../packaging/allmend@.service");
+const UNIT: &str = include_str!("../../packaging/allmend@.service");
 const PROGRAM: &str = env!("CARGO_BIN_EXE_allmend");
 
 /// A volume that nobody has mounted, and a directory for it.

@@ -339,7 +339,7 @@ fn kill_all(nodes: &Weak<Incarnations>) {
 fn remove_farm(dir: &Path) {
     for mount in fs::read_dir(dir.join("mnt")).into_iter().flatten().flatten() {
         while unmount(mount.path(), UnmountFlags::DETACH | UnmountFlags::FORCE).is_ok() {}
-        _ = allmend_fuse::clear_dead(&mount.path());
+        _ = allmend_mount::clear_dead(&mount.path());
     }
     let _ = fs::remove_dir_all(dir);
 }

@@ -8,7 +8,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{UnmountFlags, unmount};
 use serde_json::Value;
 
-use super::{Process, Signal, wait_for, wait_until};
+use super::{Process, Signal, wait_for};
 
 pub struct Node {
     pub(super) process: Process,

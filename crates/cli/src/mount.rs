@@ -10,8 +10,8 @@ use std::time::Duration;
 use allmend_env::net::Listener;
 use allmend_format::Protocols;
 use allmend_fs::{Config, FileId, Fs};
-use allmend_fuse::{Ending, Session};
 use allmend_monitor::Reporter;
+use allmend_mount::{Ending, Session};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
@@ -145,7 +145,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 /// Finds what the mount would fail on later. That spares the cluster a node that joins only to leave.
 fn check(dir: &Path) -> Result<()> {
-    if !allmend_fuse::is_dead(dir) {
+    if !allmend_mount::is_dead(dir) {
         check_vacant(dir)?;
     }
     match rustix::fs::access("/dev/fuse", Access::READ_OK | Access::WRITE_OK) {
@@ -240,7 +240,7 @@ impl Args {
                 return Err(error.context("cannot mount the directory that --subdir names"));
             }
         };
-        let options = allmend_fuse::Options {
+        let options = allmend_mount::Options {
             read_only: self.read_only,
             root: Some(root),
             birth_times: self.birth_times,

@@ -135,7 +135,7 @@ impl Farm {
         self.format_if_blank(&url).await?;
         for index in 0..self.args.nodes {
             let mount = self.mount(index);
-            if !allmend_fuse::is_dead(&mount) {
+            if !allmend_mount::is_dead(&mount) {
                 fs::create_dir_all(&mount)?;
             }
             let name = format!("node{index}");
@@ -270,7 +270,7 @@ impl Farm {
         }
         troubles.extend(self.stop_guests().await.iter().map(|guest| format!("had to kill {guest}")));
         for index in 0..self.args.nodes {
-            if let Err(error) = allmend_fuse::clear_dead(&self.mount(index)) {
+            if let Err(error) = allmend_mount::clear_dead(&self.mount(index)) {
                 complain(format_args!(
                     "cannot unmount {}: {error}; try `umount -l`",
                     self.mount(index).display()

@@ -26,8 +26,8 @@ use super::inodes::{File, Inode};
 use super::receipts::WAIT_MAX;
 use super::rights::{StoredRights, rights_in};
 use super::{Cache, count};
-use crate::kernel::abi;
-use crate::kernel::reply::Timeout;
+use crate::protocol::abi;
+use crate::protocol::reply::Timeout;
 
 const TIMEOUT: Duration = Duration::from_millis(20);
 

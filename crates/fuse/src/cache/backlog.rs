@@ -12,7 +12,8 @@ use std::time::Duration;
 use allmend_env::{now, timeout, yield_now};
 use tokio::sync::Notify;
 
-use crate::session::TURN;
+/// How long requests may be served before the rest of the node gets a turn.
+pub const TURN: Duration = Duration::from_micros(200);
 
 /// How long the queue is given to become empty by itself. A round has to keep all its requests in memory.
 const PATIENT_TURNS: usize = 8;

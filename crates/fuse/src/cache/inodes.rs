@@ -24,7 +24,7 @@ use super::attributes::Attributes;
 use super::pages::{Filled, Pages};
 use super::receipts::Receipts;
 use super::size::Size;
-use crate::kernel::abi::{Attr, NodeId};
+use crate::protocol::abi::{Attr, NodeId};
 
 /// A name in one of the kernel's directories.
 pub type Name = (NodeId, Bytes);

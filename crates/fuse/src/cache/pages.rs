@@ -29,8 +29,8 @@ use super::inodes::{File, Inode};
 use super::pinners::Pinners;
 use super::receipts::WAIT_MAX;
 use super::{Cache, count};
-use crate::kernel::abi::NodeId;
-use crate::kernel::notification::Notification;
+use crate::protocol::abi::NodeId;
+use crate::protocol::notification::Notification;
 
 pub const WHOLE_FILE: Range<u64> = 0..u64::MAX;
 

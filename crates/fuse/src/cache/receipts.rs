@@ -18,7 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::Cache;
-use crate::kernel::board::Posted;
+use crate::kernel::Posted;
 use crate::kernel::{Kernel, Sight, WAIT_FOR_UNSEEN};
 
 /// How long the node waits for something that may in turn be waiting for the node.

@@ -26,7 +26,8 @@ use super::Cache;
 use super::attributes::{RETRY, to_wire};
 use super::inodes::{File, Inode};
 use super::receipts::{Receipt, WAIT_MAX};
-use crate::kernel::{Rights, abi};
+use crate::kernel::Rights;
+use crate::protocol::abi;
 
 /// How long the node's own `stat` is waited for between two looks. It can take effect long before it returns.
 const LOOK_AFTER: Duration = Duration::from_millis(20);

@@ -17,9 +17,9 @@ use tokio::sync::oneshot;
 
 use super::{Adapter, Answer, errno};
 use crate::cache::count;
-use crate::kernel::abi::{self, FileLock, LockIn, Opcode};
-use crate::kernel::reply::Reply;
-use crate::kernel::request::Request;
+use crate::protocol::abi::{self, FileLock, LockIn, Opcode};
+use crate::protocol::reply::Reply;
+use crate::protocol::request::Request;
 
 /// A handle, and the owner of a lock.
 type Asker = (u64, u64);

@@ -12,9 +12,9 @@ use allmend_fs::{ANY_GROUP, Caller, Capability, EXECUTE, FileId, Permissions, RE
 
 use super::Adapter;
 use crate::cache::inodes::Inode;
-use crate::kernel::abi::{InHeader, Opcode};
-use crate::kernel::request::Request;
 use crate::kernel::{Credentials, Kernel};
+use crate::protocol::abi::{InHeader, Opcode};
+use crate::protocol::request::Request;
 
 pub struct Sender<'a> {
     kernel: &'a dyn Kernel,

@@ -14,7 +14,7 @@ use allmend_fs::{Attr, Error, Lookup, Permissions};
 
 use super::Adapter;
 use crate::cache::inodes::Inode;
-use crate::kernel::abi::NodeId;
+use crate::protocol::abi::NodeId;
 
 /// How long a directory's attributes are waited for before the caller is looked at.
 const PATIENCE: Duration = Duration::from_millis(30);

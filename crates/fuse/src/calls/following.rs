@@ -25,8 +25,8 @@ use super::Adapter;
 use crate::cache::count;
 use crate::cache::inodes::{Inode, Name};
 use crate::kernel::Walk;
-use crate::kernel::abi::NodeId;
-use crate::kernel::notification::Notification;
+use crate::protocol::abi::NodeId;
+use crate::protocol::notification::Notification;
 
 /// The pauses between two tries at one inode double from the first to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];

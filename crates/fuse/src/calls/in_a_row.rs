@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use allmend_env::critical_path;
 use serde_json::{Value, json};
 
-use crate::kernel::abi::Opcode;
+use crate::protocol::abi::Opcode;
 
 /// By opcode and by kind of step: how many requests waited for each number of steps.
 #[derive(Default)]

@@ -30,11 +30,11 @@ use zerocopy::FromBytes;
 use super::{Adapter, Answer};
 use crate::cache::count;
 use crate::cache::pages::WHOLE_FILE;
-use crate::kernel::abi::{
+use crate::protocol::abi::{
     FlushIn, InHeader, NodeId, Opcode, OpenOut, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE,
 };
-use crate::kernel::reply::Reply;
-use crate::kernel::request::Request;
+use crate::protocol::reply::Reply;
+use crate::protocol::request::Request;
 
 /// How long after its change a killed caller is kept for the sake of other nodes' kernels.
 const TELLING_MAX: Duration = Duration::from_millis(400);

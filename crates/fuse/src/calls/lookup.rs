@@ -20,8 +20,8 @@ use super::{Adapter, Answer};
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::{Attributes, placeholder, to_wire};
 use crate::kernel::Purpose;
-use crate::kernel::reply::{Entry, Reply};
-use crate::kernel::request::Request;
+use crate::protocol::reply::{Entry, Reply};
+use crate::protocol::request::Request;
 
 /// How long the attributes of a directory that is new to the kernel are waited for.
 const PATIENCE: Duration = Duration::from_millis(30);

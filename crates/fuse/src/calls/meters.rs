@@ -6,7 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
 
-use crate::kernel::abi::Opcode;
+use crate::protocol::abi::Opcode;
 
 /// The upper bounds of a histogram's buckets. One more takes all that is longer.
 const BOUNDS_US: [u64; 12] =

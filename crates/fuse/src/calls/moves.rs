@@ -30,9 +30,9 @@ use super::sightings::{Sighting, make_room};
 use crate::cache::count;
 use crate::cache::inodes::{Inode, Name};
 use crate::kernel::Purpose;
-use crate::kernel::abi::NodeId;
-use crate::kernel::purposes::climbs;
-use crate::kernel::request::Request;
+use crate::kernel::climbs;
+use crate::protocol::abi::NodeId;
+use crate::protocol::request::Request;
 
 /// How long a node that has announced a move is kept waiting for one answer.
 const ANSWER_WITHIN: Duration = Duration::from_millis(200);

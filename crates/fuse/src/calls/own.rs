@@ -13,10 +13,10 @@ use rustix::io::Errno;
 use super::xattrs::{last_acl, sized};
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
-use crate::kernel::abi::{Attr, Opcode, OpenOut, XattrIn, opened};
-use crate::kernel::own_calls::inode_named;
-use crate::kernel::reply::{Entry, Reply, Timeout};
-use crate::kernel::request::Request;
+use crate::kernel::inode_named;
+use crate::protocol::abi::{Attr, Opcode, OpenOut, XattrIn, opened};
+use crate::protocol::reply::{Entry, Reply, Timeout};
+use crate::protocol::request::Request;
 
 /// No program sees this reply, so it can allow for a link that the kernel is about to take off.
 fn to_ourselves(inode: &Inode, mut attributes: Attr, timeout: Timeout) -> Reply {

@@ -9,7 +9,7 @@ use std::cell::{Cell, RefCell};
 use bytes::Bytes;
 
 use crate::kernel::Write;
-use crate::kernel::abi::TRANSFER_BYTES_MAX;
+use crate::protocol::abi::TRANSFER_BYTES_MAX;
 
 /// What is known of the call that last wrote through a descriptor.
 #[derive(Default)]

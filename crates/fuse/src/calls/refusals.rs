@@ -14,8 +14,8 @@ use rustix::io::Errno;
 use super::Adapter;
 use crate::cache::inodes::Name;
 use crate::kernel::Purpose;
-use crate::kernel::purposes::ending;
-use crate::kernel::request::Request;
+use crate::kernel::ending;
+use crate::protocol::request::Request;
 
 impl Adapter {
     /// What the sender of `request` has found as its source, if it may be a rename that now looks up its `target`.

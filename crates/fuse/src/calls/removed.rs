@@ -17,8 +17,9 @@ use rustix::io::Errno;
 use super::Adapter;
 use super::handles::OpenDirectory;
 use crate::cache::inodes::Inode;
-use crate::kernel::request::Request;
-use crate::kernel::{Purpose, abi};
+use crate::kernel::Purpose;
+use crate::protocol::abi;
+use crate::protocol::request::Request;
 
 /// Time for the kernel to forget an inode, and well within that for which a removed file stays.
 const FORGOTTEN_WITHIN: Duration = Duration::from_millis(100);

@@ -33,9 +33,9 @@ use super::sightings::make_room;
 use super::{Adapter, Answer};
 use crate::cache::count;
 use crate::cache::inodes::Name;
-use crate::kernel::abi::{NodeId, Opcode};
-use crate::kernel::reply::Reply;
-use crate::kernel::request::Request;
+use crate::protocol::abi::{NodeId, Opcode};
+use crate::protocol::reply::Reply;
+use crate::protocol::request::Request;
 
 /// How long the threads outside our PID namespace count as retrying. They all have the id 0, so no answer ends that.
 const UNSEEN_RETRY_MAX: Duration = Duration::from_secs(60);
@@ -227,7 +227,7 @@ mod tests {
     use zerocopy::{FromZeros, IntoBytes};
 
     use super::*;
-    use crate::kernel::abi::InHeader;
+    use crate::protocol::abi::InHeader;
 
     /// Sends a rename back, lets `meanwhile` happen, and says whether its second try gets a private inode.
     fn is_remembered(meanwhile: impl AsyncFnOnce(&Retries, &Request)) -> bool {

@@ -11,7 +11,7 @@ use allmend_format::FileId;
 use rustc_hash::FxHashMap;
 
 use crate::cache::inodes::Name;
-use crate::kernel::abi::NodeId;
+use crate::protocol::abi::NodeId;
 
 /// We do not hear of a thread's end, so the older half of the records goes when there are this many. None goes by
 /// the clock, since a thread may wait in the kernel for as long as the disk is away.

@@ -21,7 +21,7 @@ use super::Adapter;
 use super::handles::OpenFile;
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::WHOLE_FILE;
-use crate::kernel::abi::NodeId;
+use crate::protocol::abi::NodeId;
 
 /// It leaves the rest of a second for writing the pages and committing.
 const PAUSE: Duration = Duration::from_millis(300);
@@ -65,12 +65,12 @@ async fn beside<T>(
 
 impl Adapter {
     /// Whether the kernel may have pages that programs have dirtied.
-    pub(crate) fn may_have_dirty_pages(&self) -> bool {
+    pub fn may_have_dirty_pages(&self) -> bool {
         !self.mappers_with_pages().is_empty()
     }
 
     /// Makes every store durable within a second.
-    pub(crate) async fn keep_saving_stores(&self) -> ! {
+    pub async fn keep_saving_stores(&self) -> ! {
         let under_way = &RefCell::new(FxHashMap::<NodeId, Save>::default());
         let is_due = |inode: &Inode| !under_way.borrow().contains_key(&inode.id);
         let (mut saves, mut sending) = (FuturesUnordered::new(), None);
@@ -121,7 +121,7 @@ impl Adapter {
     }
 
     /// Makes all that programs have done on this node durable, for a `sync` that has come by the relay.
-    pub(crate) async fn sync_all(&self) {
+    pub async fn sync_all(&self) {
         self.collect_stores().await;
         // A failure stays to be reported through the descriptors.
         _ = self.fs.sync().await;

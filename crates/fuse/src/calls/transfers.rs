@@ -16,10 +16,10 @@ use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;
 use crate::cache::size::Effort;
-use crate::kernel::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
-use crate::kernel::reply::Reply;
-use crate::kernel::request::Request;
 use crate::kernel::{Place, Write};
+use crate::protocol::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
+use crate::protocol::reply::Reply;
+use crate::protocol::request::Request;
 
 /// A lease may be so short that a fill keeps missing it. The fill then goes without, after this many tries, and
 /// no sooner than a node that was slow by itself would have been fenced.

@@ -10,10 +10,10 @@ use futures::future::LocalBoxFuture;
 use super::*;
 use crate::cache::Attributes;
 use crate::cache::pages::PATIENCE;
-use crate::kernel::abi::{Attr, NodeId};
-use crate::kernel::handshake::Features;
-use crate::kernel::reply::Reply;
+use crate::handshake::Features;
 use crate::kernel::{Credentials, Kernel, Rights, Sight, Walker};
+use crate::protocol::abi::{Attr, NodeId};
+use crate::protocol::reply::Reply;
 
 /// The thread of the node's own `stat`.
 const OWN: u32 = 9;

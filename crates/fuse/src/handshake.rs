@@ -10,10 +10,10 @@ use std::io;
 
 use zerocopy::IntoBytes;
 
-use super::Kernel;
-use super::abi::{self, InitIn, InitOut, Opcode, feature};
-use super::reply::Reply;
-use super::request::Request;
+use crate::Kernel;
+use crate::protocol::abi::{self, InitIn, InitOut, Opcode, feature};
+use crate::protocol::reply::Reply;
+use crate::protocol::request::Request;
 
 /// Coherence depends on each of these.
 const REQUIRED: u64 = feature::ASYNC_READ
@@ -54,11 +54,8 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
     })
 }
 
-pub(super) fn agree(
-    request: &mut Request,
-    oldest_kernel: bool,
-    page_bytes: u64,
-) -> io::Result<(InitOut, u64, u32)> {
+/// Chooses among the features that the kernel offers.
+pub fn agree(request: &mut Request, oldest_kernel: bool, page_bytes: u64) -> io::Result<(InitOut, u64, u32)> {
     let offer: InitIn = request.take()?;
     let mut offered = u64::from(offer.flags);
     if offered & feature::INIT_EXT != 0 {

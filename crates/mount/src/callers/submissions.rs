@@ -5,7 +5,7 @@
 
 use std::ops::Range;
 
-use super::callers::{Memory, hex, maps};
+use crate::callers::syscall::{Memory, hex, maps};
 
 /// `IORING_OFF_SQES`.
 const ENTRIES_OFFSET: u64 = 0x1000_0000;

@@ -1,4 +1,4 @@
-//! Dropping the pages that lie behind a busy one, for the [`watchdog`](super::watchdog).
+//! Dropping the pages that lie behind a busy one, for the [`watchdog`](crate::watchdog).
 //!
 //! A drop goes through its range in order, and stays at the first page that is dirty or locked for a request. Nothing
 //! tells which that is. So the file is combed from its end, in ever smaller ranges wherever a drop stays, and each
@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use super::board::SharedMemory;
+use crate::watchdog::board::SharedMemory;
 
 /// A range has 16 to the power of its level in pages, and is aligned to that.
 const LEVEL_BITS: u32 = 4;

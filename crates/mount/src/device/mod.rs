@@ -4,6 +4,14 @@
 
 #![allow(unsafe_code)]
 
+pub mod apart;
+pub mod notifier;
+pub mod own_calls;
+pub mod probe;
+pub mod sync_relay;
+pub mod timeouts;
+pub mod walker;
+
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -11,6 +19,12 @@ use std::path::PathBuf;
 use std::rc::Rc;
 use std::sync::Arc;
 
+use allmend_fuse::protocol::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
+use allmend_fuse::protocol::notification::Notification;
+use allmend_fuse::protocol::reply::Reply;
+use allmend_fuse::{
+    Buffer, Credentials, Kernel, Place, Posted, Purpose, Rights, Sight, Walker, Write, WriteCall,
+};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -20,23 +34,14 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use zerocopy::IntoBytes;
 
-use super::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
-use super::board::{Board, Posted};
-use super::mountpoint::Mountpoint;
-use super::notification::Notification;
-use super::notifier::Notifier;
-use super::own_calls::OwnCalls;
-use super::priority::{LOAN, Loan};
-use super::procfs::{self, Procfs};
-use super::reply::Reply;
-use super::timeouts::Timeouts;
-use super::{
-    Buffer, Credentials, Kernel, Place, Purpose, Rights, Sight, Walker, Write, WriteCall, callers, purposes,
-    walker, writers,
-};
-
-/// The kernel refuses to read into a buffer that the largest write would not fit.
-pub const REQUEST_BYTES_MAX: usize = abi::TRANSFER_BYTES_MAX + 4096;
+use crate::callers::priority::{LOAN, Loan};
+use crate::callers::procfs::{self, Procfs};
+use crate::callers::{purposes, syscall, writers};
+use crate::device::notifier::Notifier;
+use crate::device::own_calls::OwnCalls;
+use crate::device::timeouts::Timeouts;
+use crate::mountpoint::Mountpoint;
+use crate::watchdog::board::Board;
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
 const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
@@ -149,7 +154,7 @@ impl Kernel for Device {
     }
 
     fn may_wait_for_page(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = tokio::task::spawn_blocking(move || callers::may_wait_for_page(thread));
+        let look = tokio::task::spawn_blocking(move || syscall::may_wait_for_page(thread));
         look.map(|may| may.unwrap_or(true)).boxed_local()
     }
 
@@ -182,7 +187,8 @@ impl Kernel for Device {
     }
 
     fn keeps_descriptor(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
-        let look = tokio::task::spawn_blocking(move || super::descriptors::keeps_descriptor(thread, ino));
+        let look =
+            tokio::task::spawn_blocking(move || crate::callers::descriptors::keeps_descriptor(thread, ino));
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
@@ -215,7 +221,7 @@ impl Kernel for Device {
     ) -> LocalBoxFuture<'static, Buffer> {
         let connection = self.connection;
         let look = tokio::task::spawn_blocking(move || {
-            callers::buffer_of(thread, connection, ino, bytes, may_repeat)
+            syscall::buffer_of(thread, connection, ino, bytes, may_repeat)
         });
         look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
     }
@@ -265,7 +271,7 @@ impl Kernel for Device {
     }
 
     fn is_reading_xattr(&self, thread: u32, name: &'static [u8]) -> LocalBoxFuture<'static, Option<bool>> {
-        let look = tokio::task::spawn_blocking(move || callers::is_reading_xattr(thread, name));
+        let look = tokio::task::spawn_blocking(move || syscall::is_reading_xattr(thread, name));
         look.map(|is_reading| is_reading.ok().flatten()).boxed_local()
     }
 
@@ -274,11 +280,11 @@ impl Kernel for Device {
     }
 
     fn post(&self, inode: NodeId) -> Option<Posted> {
-        self.board.post(inode)
+        Some(Box::new(self.board.post(inode)?))
     }
 
     fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted> {
-        self.board.post_seek(inode, thread)
+        Some(Box::new(self.board.post_seek(inode, thread)?))
     }
 
     fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>> {
@@ -290,7 +296,7 @@ impl Kernel for Device {
     }
 }
 
-pub(super) async fn receive<'a>(
+pub(crate) async fn receive<'a>(
     fd: &AsyncFd<impl AsRawFd + AsFd>,
     buffer: &'a mut [u8],
 ) -> io::Result<Option<&'a [u8]>> {
@@ -306,14 +312,14 @@ pub(super) async fn receive<'a>(
     }
 }
 
-pub(super) fn expire_attributes(fd: BorrowedFd<'_>, inode: NodeId) -> bool {
+pub(crate) fn expire_attributes(fd: BorrowedFd<'_>, inode: NodeId) -> bool {
     let body = InvalidateInodeOut { node: inode.0, offset: -1, len: 0 };
     let header = OutHeader::before(size_of_val(&body), abi::NOTIFY_INVALIDATE_INODE, 0);
     was_found(fd, write(fd, &[part(header.as_bytes()), part(body.as_bytes())]))
 }
 
 /// Sends a notification, and waits for it. False if the kernel had nothing by that name.
-pub(super) fn notify(fd: impl AsFd, notification: &Notification) -> bool {
+pub(crate) fn notify(fd: impl AsFd, notification: &Notification) -> bool {
     let (bytes, unreadable) = notification.to_bytes();
     let nothing = libc::iovec { iov_base: std::ptr::null_mut(), iov_len: unreadable };
     match (notification, write(&fd, &[part(&bytes), nothing])) {

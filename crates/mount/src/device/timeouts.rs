@@ -17,9 +17,8 @@ use std::time::Duration;
 use std::{io, mem, ptr};
 
 use allmend_env::{Instant, now};
+use allmend_fuse::protocol::reply::Timeout;
 use rustix::time::{ClockId, clock_getres};
-
-use super::reply::Timeout;
 
 /// The length of a window. Every timeout is up to this much shorter than it could be.
 const WINDOW: Duration = Duration::from_millis(25);

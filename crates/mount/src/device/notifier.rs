@@ -3,7 +3,7 @@
 //! Dropping a page takes its lock, which an unanswered request may hold. Whenever the queue stands still it gets another
 //! thread, so none waits for a blocked one. Threads that stay idle exit, so a quiet node has none.
 //!
-//! Each is sent [apart](super::apart), through a clone of the device. So a kill closes the device itself even while one is
+//! Each is sent [apart](crate::device::apart), through a clone of the device. So a kill closes the device itself even while one is
 //! blocked, and that fails the requests which the node has read.
 
 #![allow(unsafe_code)]
@@ -15,12 +15,12 @@ use std::thread;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, timeout};
+use allmend_fuse::protocol::notification::Notification;
 use rustix::fs::{Mode, OFlags};
 use tokio::sync::oneshot;
 
-use super::apart::apart;
-use super::device::notify;
-use super::notification::Notification;
+use crate::device::apart::apart;
+use crate::device::notify;
 
 /// Up to this many threads are started as soon as a job finds none idle.
 const THREADS_FREELY: usize = 4;
@@ -61,7 +61,7 @@ impl Notifier {
         Self(Arc::new(Pool { device, queue: Mutex::default(), work: Condvar::new() }))
     }
 
-    /// See [`Kernel::notify`](super::Kernel::notify).
+    /// See [`Kernel::notify`](allmend_fuse::Kernel::notify).
     pub fn start(&self, notification: Notification) -> impl Future<Output = bool> + use<> {
         let (done, mut finished) = oneshot::channel();
         let pool = self.0.clone();

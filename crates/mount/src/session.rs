@@ -15,22 +15,19 @@ use allmend_cluster::{Stopped, Timing};
 use allmend_env::{now, sleep, spawn, timeout, yield_now};
 use allmend_format::SECTOR_BYTES;
 use allmend_fs::Fs;
+use allmend_fuse::protocol::abi::REQUEST_BYTES_MAX;
+use allmend_fuse::{Adapter, TURN, handshake};
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
 
 use crate::Options;
-use crate::calls::Adapter;
-use crate::kernel::device::{Device, REQUEST_BYTES_MAX};
-use crate::kernel::handshake::handshake;
-use crate::kernel::mountpoint::Mountpoint;
-use crate::kernel::probe::probe;
-use crate::kernel::procfs::{self, Procfs};
-use crate::kernel::sync_relay::{SyncRelay, Unheard};
-use crate::kernel::watchdog::Watchdog;
+use crate::callers::procfs::{self, Procfs};
+use crate::device::Device;
+use crate::device::probe::probe;
+use crate::device::sync_relay::{SyncRelay, Unheard};
+use crate::mountpoint::Mountpoint;
 use crate::polling::{Polling, SHORT_WAIT};
-
-/// How long requests may be served before the rest of the node gets a turn.
-pub(crate) const TURN: Duration = Duration::from_micros(200);
+use crate::watchdog::Watchdog;
 
 /// How long a leave waits for pages to be dropped after `umount -f`. That looks at other file systems too.
 const DROPPING_MAX: Duration = Duration::from_secs(5);

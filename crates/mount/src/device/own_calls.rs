@@ -8,7 +8,7 @@
 //! it among the files of those callers.
 //!
 //! The `syncfs` comes by the clock, and could be under way just as the last program has gone. So it is made on a
-//! [spare](super::spare) mount, which is attached nowhere, and which `umount` does not count.
+//! [spare](crate::mountpoint::spare) mount, which is attached nowhere, and which `umount` does not count.
 
 #![allow(unsafe_code)]
 
@@ -20,21 +20,18 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::thread;
 
+use allmend_fuse::protocol::abi::NodeId;
+use allmend_fuse::{OWN_NAME_BYTES, Rights};
 use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
 use tokio::sync::oneshot;
 
-use super::Rights;
-use super::abi::NodeId;
-use super::apart::apart;
-use super::spare::clone_mount;
+use crate::device::apart::apart;
+use crate::mountpoint::spare::clone_mount;
 
 /// `FILEID_INO64_GEN`.
 const HANDLE_TYPE: u32 = 0x81;
-
-/// One more than a file's name can have.
-const NAME_BYTES: usize = 256;
 
 /// The kernel cuts a read short at 2 GiB.
 const READ_BYTES_MAX: usize = 1 << 30;
@@ -68,11 +65,6 @@ struct State {
     reached: HashMap<u64, Weak<OwnedFd>>,
 }
 
-/// The inode that one of our own lookups asks for.
-pub fn inode_named(name: &[u8]) -> Option<NodeId> {
-    str::from_utf8(name).ok().filter(|name| name.len() == NAME_BYTES)?.parse().ok().map(NodeId)
-}
-
 impl OwnCalls {
     /// For the mount with this `connection`, which was attached at `path`.
     pub fn new(path: &Path, connection: u32) -> Self {
@@ -88,7 +80,7 @@ impl OwnCalls {
         self.shared.state().stats.contains(&thread)
     }
 
-    /// See [`Kernel::note_waiter`](super::Kernel::note_waiter).
+    /// See [`Kernel::note_waiter`](allmend_fuse::Kernel::note_waiter).
     pub fn note_waiter(&self, thread: u32) {
         let callers = &mut self.shared.state().callers;
         callers.retain(|caller| *caller != thread);
@@ -103,7 +95,7 @@ impl OwnCalls {
         self.spawn(size).map(|(_, size)| size)
     }
 
-    /// See [`Kernel::rights_of`](super::Kernel::rights_of).
+    /// See [`Kernel::rights_of`](allmend_fuse::Kernel::rights_of).
     pub fn rights_of(&self, inode: NodeId, is_open: bool) -> impl Future<Output = Option<Rights>> + use<> {
         let look = move |shared: &Shared| statx(&*shared.reach_by(inode, is_open)?, AtFlags::STATX_DONT_SYNC);
         let rights = |it: Statx| Rights { mode: it.stx_mode.into(), uid: it.stx_uid, gid: it.stx_gid };
@@ -329,6 +321,6 @@ fn inode_of(file: &OwnedFd) -> Option<NodeId> {
 }
 
 fn by_name(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
-    let name = format!("{:0NAME_BYTES$}", inode.0);
+    let name = format!("{:0OWN_NAME_BYTES$}", inode.0);
     rustix::fs::openat(root, name, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()
 }

@@ -1,4 +1,4 @@
-//! What a node tells its [`watchdog`](super::watchdog), in memory that both see: which files are open, which seeks it has
+//! What a node tells its [`watchdog`](crate::watchdog), in memory that both see: which files are open, which seeks it has
 //! answered, and that it lives.
 //!
 //! Only open files matter. A mapping keeps its descriptor open, and no other file can be opened without the node.
@@ -13,9 +13,8 @@ use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::{io, ptr};
 
 use allmend_env::Instant;
+use allmend_fuse::protocol::abi::NodeId;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
-
-use super::abi::NodeId;
 
 /// One for each descriptor. The node itself would need gigabytes for more.
 const PLACES: usize = 1 << 22;

@@ -1,51 +1,28 @@
-//! The kernel's edge: the FUSE wire format, the device, `/proc`, and the mount itself. Knows nothing of
-//! the file system behind it. All of this crate's `unsafe` is here.
+//! The seam between the adapter and a kernel. `allmend-mount` puts Linux behind it, and the simulator a model.
 
-pub mod abi;
-mod apart;
-pub mod board;
-mod callers;
-mod combing;
-mod descriptors;
-pub mod device;
-mod dialects;
-mod forced;
-pub mod handshake;
-pub mod mountpoint;
-pub mod notification;
-mod notifier;
-pub mod own_calls;
-mod priority;
-pub mod probe;
-pub mod procfs;
-pub mod purposes;
-pub mod reply;
-pub mod request;
-mod seal;
-mod spare;
-mod submissions;
-pub mod sync_relay;
-mod timeouts;
-mod walker;
-pub mod watchdog;
-mod writers;
-
+use std::hash::BuildHasher;
 use std::ops::Range;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use rustc_hash::FxBuildHasher;
 use rustix::io::Errno;
 
-use self::abi::NodeId;
-use self::board::Posted;
-use self::notification::Notification;
-use self::reply::Reply;
+use crate::protocol::abi::NodeId;
+use crate::protocol::notification::Notification;
+use crate::protocol::reply::Reply;
 
 /// A call that is over sooner is not worth a look at its sender.
 pub const GRACE: std::time::Duration = std::time::Duration::from_millis(200);
 
 /// The wait for a thread that has no id in our PID namespace, and so can give no sign.
 pub const WAIT_FOR_UNSEEN: std::time::Duration = std::time::Duration::from_millis(200);
+
+/// The size that a file is left with. No program reads that far.
+pub const LAST_SIZE: u64 = 1 << 62;
+
+/// Keeps the watchdog informed of something until it is dropped.
+pub type Posted = Box<dyn std::any::Any>;
 
 /// All that the adapter can do to a kernel, or learn from it. A simulation puts a model behind this.
 pub trait Kernel {
@@ -306,7 +283,7 @@ pub enum Purpose {
         climbs: bool,
         /// Whether it has not asked for `RENAME_NOREPLACE`.
         may_replace: bool,
-        /// The [`purposes::ending`] of each path, if both are to be seen.
+        /// The [`ending`] of each path, if both are to be seen.
         endings: Option<[u64; 2]>,
     },
     /// It removes a name.
@@ -376,4 +353,22 @@ pub struct Credentials {
     pub capabilities: u64,
     /// The users and the groups over whose files those hold, if it is in a user namespace of its own.
     pub mapped_ids: Option<[Vec<Range<u64>>; 2]>,
+}
+
+/// A hash of the last name in `path`.
+pub fn ending(path: &[u8]) -> u64 {
+    FxBuildHasher.hash_one(path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()))
+}
+
+/// Whether `path` has `..` among its names.
+pub fn climbs(path: &[u8]) -> bool {
+    path.split(|byte| *byte == b'/').any(|name| name == b"..")
+}
+
+/// The length of the names that our own lookups ask for: one more than a file's name can have.
+pub const OWN_NAME_BYTES: usize = 256;
+
+/// The inode that one of our own lookups asks for.
+pub fn inode_named(name: &[u8]) -> Option<NodeId> {
+    str::from_utf8(name).ok().filter(|name| name.len() == OWN_NAME_BYTES)?.parse().ok().map(NodeId)
 }

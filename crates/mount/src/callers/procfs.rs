@@ -11,12 +11,12 @@ use std::path::Path;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep};
+use allmend_fuse::{Credentials, Sight, WAIT_FOR_UNSEEN};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
-use super::mountpoint::{propagates, serves_others};
-use super::{Credentials, Sight, WAIT_FOR_UNSEEN};
+use crate::mountpoint::{propagates, serves_others};
 
 /// The inode number of the PID namespace that has every process (`PROC_PID_INIT_INO`).
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
@@ -52,7 +52,7 @@ impl Procfs {
         Ok(Self { own_uid_map: read("self", "uid_map").unwrap_or_default() })
     }
 
-    /// See [`Kernel::credentials`](super::Kernel::credentials).
+    /// See [`Kernel::credentials`](allmend_fuse::Kernel::credentials).
     pub fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
         let mut credentials = parse_status(&read(thread, "status")?, uid, gid)?;
         if credentials.capabilities != 0 {
@@ -106,11 +106,11 @@ fn numbers(status: &[u8], name: &str) -> Option<Vec<u32>> {
 }
 
 /// The process to which `thread` belongs.
-pub(super) fn process_of(thread: u32) -> Option<u32> {
+pub(crate) fn process_of(thread: u32) -> Option<u32> {
     numbers(&read(thread, "status")?, "Tgid:")?.first().copied()
 }
 
-/// See [`Kernel::is_ring_worker`](super::Kernel::is_ring_worker). Its name is read, since `stat` can wait for an `execve`.
+/// See [`Kernel::is_ring_worker`](allmend_fuse::Kernel::is_ring_worker). Its name is read, since `stat` can wait for an `execve`.
 pub fn is_ring_worker(thread: u32) -> bool {
     read(thread, "comm").is_some_and(|name| name.starts_with(b"iou-wrk-"))
 }
@@ -121,7 +121,7 @@ pub fn runnable_threads() -> Option<usize> {
     load.split([' ', '/']).nth(3)?.parse().ok()
 }
 
-pub(super) fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>> {
+pub(crate) fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>> {
     let mut file = std::fs::File::open(format!("/proc/{thread}/{file}")).ok()?;
     let mut bytes = vec![0; 4096];
     let len = file.read(&mut bytes).ok()?;
@@ -133,7 +133,7 @@ pub(super) fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>
     Some(bytes)
 }
 
-/// See [`Kernel::has_run`](super::Kernel::has_run). A reply makes its thread runnable before our write returns. So
+/// See [`Kernel::has_run`](allmend_fuse::Kernel::has_run). A reply makes its thread runnable before our write returns. So
 /// it has run once it sleeps again, or is gone, or has had a whole tick on a processor.
 ///
 /// An uninterruptible sleep counts only once it has lasted. It may be a wait for a page's lock, in the middle of
@@ -167,7 +167,7 @@ fn may_have_yet_to_run(state: Option<(u8, [u64; 2])>, began: Instant, first_tick
     }
 }
 
-/// See [`Kernel::look_at`](super::Kernel::look_at).
+/// See [`Kernel::look_at`](allmend_fuse::Kernel::look_at).
 pub async fn look_at(thread: u32) -> Sight {
     match state(thread).await {
         _ if thread == 0 => Sight::Hidden,
@@ -196,7 +196,7 @@ fn read_state(thread: u32) -> Option<(u8, [u64; 2])> {
     Some((letter, [fields.nth(10)?.parse().ok()?, fields.next()?.parse().ok()?]))
 }
 
-/// See [`Kernel::killed`](super::Kernel::killed).
+/// See [`Kernel::killed`](allmend_fuse::Kernel::killed).
 pub async fn killed(thread: u32, may_be_gone: bool) {
     if thread == 0 {
         return std::future::pending().await;

@@ -8,19 +8,21 @@
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 
+use allmend_fuse::agree;
+use allmend_fuse::protocol::abi::{
+    self, Attr, NodeId, Opcode, OpenIn, OpenOut, REQUEST_BYTES_MAX, TransferIn, opened,
+};
+use allmend_fuse::protocol::notification::Notification;
+use allmend_fuse::protocol::reply::{Entry, Reply, Timeout};
+use allmend_fuse::protocol::request::Request;
 use bytes::Bytes;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, openat, statx};
 use rustix::io::{Errno, pread};
 use rustix::process::{Pid, WaitOptions, waitpid};
 use zerocopy::IntoBytes;
 
-use super::abi::{self, Attr, NodeId, Opcode, OpenIn, OpenOut, TransferIn, opened};
-use super::device::{self, REQUEST_BYTES_MAX};
-use super::handshake::agree;
-use super::mountpoint::mount_nowhere;
-use super::notification::Notification;
-use super::reply::{Entry, Reply, Timeout};
-use super::request::Request;
+use crate::device;
+use crate::mountpoint::mount_nowhere;
 
 const FILE: NodeId = NodeId(2);
 

@@ -47,7 +47,7 @@ impl Timeout {
     pub const NONE: Self = Self { length: Duration::ZERO, deadline: Instant::ZERO };
 
     /// The words that stand for `timeouts` in a reply, if they start no later than `start`.
-    pub(super) fn encode(timeouts: &[Self], start: Instant) -> ([u64; 3], usize) {
+    pub fn encode(timeouts: &[Self], start: Instant) -> ([u64; 3], usize) {
         let start = if planted(Bug::TimeoutOutlastsLease) { Instant::ZERO } else { start };
         let left = |timeout: &Self| timeout.length.min(timeout.deadline.saturating_duration_since(start));
         let pair = |first: u32, second: u32| -> u64 { zerocopy::transmute!([first, second]) };
@@ -74,14 +74,14 @@ impl Entry {
 }
 
 impl Reply {
-    pub(crate) fn small<T: IntoBytes + Immutable>(value: T) -> Self {
+    pub fn small<T: IntoBytes + Immutable>(value: T) -> Self {
         let mut bytes = [0; 24];
         bytes[..size_of::<T>()].copy_from_slice(value.as_bytes());
         Self::Small(bytes, size_of::<T>())
     }
 
     /// What comes before the timeouts, the timeouts, and the two parts that follow them.
-    pub(super) fn parts(&self) -> (&[u8], &[Timeout], [&[u8]; 2]) {
+    pub fn parts(&self) -> (&[u8], &[Timeout], [&[u8]; 2]) {
         match self {
             Self::Empty => (&[], &[], [&[], &[]]),
             Self::Small(bytes, len) => (&bytes[..*len], &[], [&[], &[]]),

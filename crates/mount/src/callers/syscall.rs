@@ -10,10 +10,10 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
-use super::dialects::{self, FOREIGN};
-use super::procfs::read;
-use super::submissions::{self, Operation, Submission, Submissions};
-use super::{Buffer, MappedPart};
+use crate::callers::dialects::{self, FOREIGN};
+use crate::callers::procfs::read;
+use crate::callers::submissions::{self, Operation, Submission, Submissions};
+use allmend_fuse::{Buffer, MappedPart};
 
 /// A thread that has sent its request may not have gone to sleep yet. It is given this many times [`SLEEP_POLL`].
 const SLEEP_POLLS_MAX: u32 = 50_000;
@@ -29,13 +29,13 @@ const SYS_GETXATTRAT: libc::c_long = 464;
 const SEGMENTS_MAX: u64 = 1024;
 
 /// The number of a system call, and its arguments.
-pub(super) type Call = (libc::c_long, [u64; 6]);
+pub(crate) type Call = (libc::c_long, [u64; 6]);
 
 /// The call that `thread` is in, in our own numbers (see [`dialects`]). `None` for a worker of `io_uring` too.
 ///
 /// A ring also starts operations as its thread returns from any call, whose registers still show. That counts as
 /// `io_uring_enter`, and so does the work of a ring's polling thread.
-pub(super) fn registers(thread: u32) -> Option<Call> {
+pub(crate) fn registers(thread: u32) -> Option<Call> {
     let line = call_line(thread)?;
     let call = parse_registers(&line).map(|(call, place)| dialects::translate(thread, call, place));
     let is_working_for_a_ring = match stack(thread) {
@@ -64,12 +64,12 @@ fn call_line(thread: u32) -> Option<String> {
 }
 
 /// The kernel's functions in which `thread` sleeps. To read them takes `CAP_SYS_ADMIN` on the host.
-pub(super) fn stack(thread: u32) -> Option<String> {
+pub(crate) fn stack(thread: u32) -> Option<String> {
     String::from_utf8(read(thread, "stack")?).ok()
 }
 
 /// Whether `thread` has no place in its program, as a worker of `io_uring` has none.
-pub(super) fn is_worker(thread: u32) -> bool {
+pub(crate) fn is_worker(thread: u32) -> bool {
     call_line(thread).is_some_and(|line| line.trim_end().ends_with(" 0x0"))
 }
 
@@ -83,19 +83,19 @@ fn parse_registers(line: &str) -> Option<(Call, u64)> {
     (place != 0).then_some(((number, arguments), place))
 }
 
-pub(super) fn hex(word: &str) -> Option<u64> {
+pub(crate) fn hex(word: &str) -> Option<u64> {
     u64::from_str_radix(word.trim_start_matches("0x"), 16).ok()
 }
 
 /// The asynchronous operations that `thread` may be carrying out in `call`. `None` if there are none to be seen.
-pub(super) fn submissions(thread: u32, call: Option<Call>, memory: &Memory) -> Option<Submissions> {
+pub(crate) fn submissions(thread: u32, call: Option<Call>, memory: &Memory) -> Option<Submissions> {
     match call {
         Some((libc::SYS_io_submit, [_, count, address, ..])) => submissions::of_aio(memory, count, address),
         _ => submissions::of_rings(thread, call.is_none_or(|it| it.0 == libc::SYS_io_uring_enter), memory),
     }
 }
 
-/// See [`Kernel::is_reading_xattr`](super::Kernel::is_reading_xattr).
+/// See [`Kernel::is_reading_xattr`](allmend_fuse::Kernel::is_reading_xattr).
 pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
     let address = match registers(thread)? {
         (libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr, [_, address, ..]) => address,
@@ -108,7 +108,7 @@ pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
     Some(bytes.strip_suffix(b"\0") == Some(name))
 }
 
-/// See [`Kernel::may_wait_for_page`](super::Kernel::may_wait_for_page). `wchan` names the function in which it sleeps, or says 0.
+/// See [`Kernel::may_wait_for_page`](allmend_fuse::Kernel::may_wait_for_page). `wchan` names the function in which it sleeps, or says 0.
 pub fn may_wait_for_page(thread: u32) -> bool {
     let place = read(thread, "wchan").and_then(|it| String::from_utf8(it).ok());
     place.is_none_or(|it| it == "0" || it.contains("folio") || it.contains("page")) && !has_gone_on(thread)
@@ -123,7 +123,7 @@ fn has_gone_on(thread: u32) -> bool {
 }
 
 /// The mappings of `thread`, without their paths: a user can have gigabytes of those.
-pub(super) fn maps(thread: u32) -> String {
+pub(crate) fn maps(thread: u32) -> String {
     let mut kept = String::new();
     let Ok(file) = File::open(format!("/proc/{thread}/maps")) else { return kept };
     for line in BufReader::new(file).split(b'\n').map_while(Result::ok) {
@@ -134,7 +134,7 @@ pub(super) fn maps(thread: u32) -> String {
     kept
 }
 
-/// See [`Kernel::buffer_of`](super::Kernel::buffer_of).
+/// See [`Kernel::buffer_of`](allmend_fuse::Kernel::buffer_of).
 pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>, may_repeat: bool) -> Buffer {
     let mappings: Vec<_> = maps(thread).lines().filter_map(|line| shared_mapping(line, connection)).collect();
     if mappings.is_empty() {
@@ -201,7 +201,7 @@ fn buffer_among(
 }
 
 /// A caller's memory.
-pub(super) struct Memory(u32, std::cell::OnceCell<Option<File>>);
+pub(crate) struct Memory(u32, std::cell::OnceCell<Option<File>>);
 
 impl Memory {
     pub fn of(thread: u32) -> Self {
@@ -262,7 +262,7 @@ fn copy_from(thread: u32, segments: &[Range<u64>]) -> Option<Vec<u8>> {
 }
 
 /// A caller's descriptors.
-pub(super) struct Descriptors(u32, HashMap<i32, String>);
+pub(crate) struct Descriptors(u32, HashMap<i32, String>);
 
 impl Descriptors {
     pub fn of(thread: u32) -> Self {

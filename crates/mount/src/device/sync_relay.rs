@@ -10,6 +10,9 @@
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 
+use allmend_fuse::protocol::abi::{self, InHeader, InitOut, Opcode, feature};
+use allmend_fuse::protocol::reply::Reply;
+use allmend_fuse::protocol::request::Request;
 use rustix::fs::{MemfdFlags, Mode, OFlags, ftruncate, memfd_create};
 use rustix::io::Errno;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags};
@@ -18,10 +21,7 @@ use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
 use zerocopy::IntoBytes;
 
-use super::abi::{self, InHeader, InitOut, Opcode, feature};
-use super::device::receive;
-use super::reply::Reply;
-use super::request::Request;
+use crate::device::receive;
 
 /// It outlasts a failover of the array. The kernel looks every 15 s.
 const TIMEOUT_SECONDS: u16 = 100;

@@ -1,9 +1,9 @@
 //! Whether a caller still has the descriptor through which it is asking for a lock.
 
-use super::callers::registers;
-use super::procfs::read;
+use crate::callers::procfs::read;
+use crate::callers::syscall::registers;
 
-/// See [`Kernel::keeps_descriptor`](super::Kernel::keeps_descriptor). To list descriptors takes less than to see the call.
+/// See [`Kernel::keeps_descriptor`](allmend_fuse::Kernel::keeps_descriptor). To list descriptors takes less than to see the call.
 pub fn keeps_descriptor(thread: u32, ino: u64) -> bool {
     if let Some((libc::SYS_fcntl, [fd, ..])) = registers(thread) {
         return is_open_on(thread, &(fd as u32).to_string(), ino);

@@ -12,6 +12,9 @@ pub const MINOR_OLDEST: u32 = 33;
 /// The largest read or write that the kernel sends in one request.
 pub const TRANSFER_BYTES_MAX: usize = 1 << 20;
 
+/// The kernel refuses to read into a buffer that the largest write would not fit.
+pub const REQUEST_BYTES_MAX: usize = TRANSFER_BYTES_MAX + 4096;
+
 /// The number by which requests name one of the kernel's inodes. The protocol calls it a node id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, IntoBytes, Immutable)]
 #[repr(transparent)]

@@ -4,7 +4,11 @@
 //! request to the mount, which nobody may be serving, and nothing unmounts a successor.
 //!
 //! A dead mount keeps programs out of the bare directory, so it goes only when its successor comes. One that is in use
-//! when its node leaves goes only if the directory can be [sealed](super::seal).
+//! when its node leaves goes only if the directory can be [sealed](crate::mountpoint::seal).
+
+pub mod forced;
+pub mod seal;
+pub mod spare;
 
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -20,8 +24,8 @@ use rustix::mount::{fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsm
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
 
-use super::seal::{seal, unseal};
 use crate::Options;
+use crate::mountpoint::seal::{seal, unseal};
 
 /// How long the kernel may take to free a file system that has been unmounted.
 const FREEING_MAX: std::time::Duration = std::time::Duration::from_secs(5);
@@ -96,7 +100,7 @@ impl Mountpoint {
     /// Drops what pages it can, if the kernel keeps the file system though its connection has ended. It blocks.
     pub fn drop_last_pages(&self) {
         if self.is_kept() || self.is_attached() {
-            super::forced::drop_pages(self.connection);
+            crate::mountpoint::forced::drop_pages(self.connection);
         }
     }
 

@@ -6,6 +6,7 @@ use std::os::fd::OwnedFd;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 
+use allmend_fuse::{Walk, Walker};
 use bytes::Bytes;
 use futures::FutureExt;
 use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, open, openat2, statx};
@@ -13,8 +14,7 @@ use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
 use tokio::sync::oneshot;
 
-use super::apart::apart;
-use super::{Walk, Walker};
+use crate::device::apart::apart;
 
 const STACK_BYTES: usize = 128 << 10;
 
@@ -22,7 +22,7 @@ const COPY: OpenTreeFlags = OpenTreeFlags::OPEN_TREE_CLONE
     .union(OpenTreeFlags::OPEN_TREE_CLOEXEC)
     .union(OpenTreeFlags::AT_EMPTY_PATH);
 
-/// See [`Kernel::walker`](super::Kernel::walker).
+/// See [`Kernel::walker`](allmend_fuse::Kernel::walker).
 pub async fn start((mount, connection): (PathBuf, u32), names: Vec<Bytes>) -> Option<Walker> {
     let ((introduce, introduced), (go, told_to_go), (end, ended)) =
         (oneshot::channel(), mpsc::channel(), oneshot::channel());

@@ -1,23 +1,23 @@
-//! What a `WRITE` or a truncate leaves out of the call that it belongs to. It is found as in [`callers`](super::callers).
+//! What a `WRITE` or a truncate leaves out of the call that it belongs to. It is found as in [`callers`](crate::callers::syscall).
 
 use std::ops::Range;
 use std::time::Duration;
 
 use allmend_env::timeout;
+use allmend_fuse::protocol::abi::TRANSFER_BYTES_MAX;
+use allmend_fuse::{Place, Write, WriteCall};
 use bytes::Bytes;
 use tokio::task::spawn_blocking;
 
-use super::abi::TRANSFER_BYTES_MAX;
-use super::callers::{Descriptors, Memory, is_worker, registers, stack, submissions};
-use super::dialects::FOREIGN;
-use super::procfs::{is_ring_worker, read};
-use super::submissions::{Operation, Submission, Submissions};
-use super::{Place, Write, WriteCall};
+use crate::callers::dialects::FOREIGN;
+use crate::callers::procfs::{is_ring_worker, read};
+use crate::callers::submissions::{Operation, Submission, Submissions};
+use crate::callers::syscall::{Descriptors, Memory, is_worker, registers, stack, submissions};
 
 /// So many of a program's descriptors are searched for one of a file.
 const DESCRIPTORS_MAX: usize = 1024;
 
-/// See [`Kernel::write_call`](super::Kernel::write_call).
+/// See [`Kernel::write_call`](allmend_fuse::Kernel::write_call).
 pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     let (call, memory) = (registers(write.thread), Memory::of(write.thread));
     let placed = |place| WriteCall { place, whole: None, is_last: place != Place::Unknown };
@@ -131,7 +131,7 @@ fn whole(write: &Write, segments: &[Range<u64>], memory: &Memory) -> Option<Byte
     fits.then(|| memory.gather(segments))?.filter(|it| it.starts_with(&write.data)).map(Bytes::from)
 }
 
-/// See [`Kernel::uses_direct_descriptor`](super::Kernel::uses_direct_descriptor). A ring's entries may be hidden or reused,
+/// See [`Kernel::uses_direct_descriptor`](allmend_fuse::Kernel::uses_direct_descriptor). A ring's entries may be hidden or reused,
 /// so it is taken to unless its program is seen to have an ordinary descriptor.
 pub fn uses_direct_descriptor(thread: u32, connection: u32, ino: u64, has_other_writers: bool) -> bool {
     let call = registers(thread);
@@ -165,7 +165,7 @@ fn is_of_this_volume(thread: u32, mount: u64, connection: u32) -> bool {
     String::from_utf8_lossy(&mounts).lines().find(|line| line.starts_with(&start)).is_some_and(is_ours)
 }
 
-/// See [`Kernel::asks_to_truncate`](super::Kernel::asks_to_truncate).
+/// See [`Kernel::asks_to_truncate`](allmend_fuse::Kernel::asks_to_truncate).
 pub async fn asks_to_truncate(thread: u32, size: u64, patience: Duration) -> Option<bool> {
     // The kernel's own truncate does not pass through the VFS.
     let look = move || (registers(thread), stack(thread).is_some_and(|it| it.contains("notify_change")));

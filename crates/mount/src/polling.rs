@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use crate::kernel::procfs;
+use crate::callers::procfs;
 
 /// A wait is short if it ends within this time.
 pub const SHORT_WAIT: Duration = Duration::from_micros(120);

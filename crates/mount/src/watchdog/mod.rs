@@ -16,6 +16,9 @@
 
 #![allow(unsafe_code)]
 
+pub mod board;
+pub mod combing;
+
 use std::io::IoSlice;
 use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::AtomicU64;
@@ -24,6 +27,10 @@ use std::time::Duration;
 use std::{io, mem, ptr, thread};
 
 use allmend_env::{Instant, now};
+use allmend_fuse::protocol::abi::{
+    self, InHeader, InvalidateInodeOut, NodeId, Opcode, OutHeader, REQUEST_BYTES_MAX, StoreOut,
+};
+use allmend_fuse::{LAST_SIZE, WAIT_FOR_UNSEEN};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
@@ -31,19 +38,13 @@ use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, 
 use rustix::process::{Pid, WaitOptions};
 use zerocopy::{FromBytes, IntoBytes};
 
-use super::WAIT_FOR_UNSEEN;
-use super::abi::{self, InHeader, InvalidateInodeOut, NodeId, Opcode, OutHeader, StoreOut};
-use super::board::{Board, Notices, SharedMemory};
-use super::combing::comb;
-use super::device::REQUEST_BYTES_MAX;
-use super::procfs::block_until_run;
+use crate::callers::procfs::block_until_run;
+use crate::watchdog::board::{Board, Notices, SharedMemory};
+use crate::watchdog::combing::comb;
 
 /// The descriptors that the watchdog keeps.
 const ABORT: libc::c_int = 0;
 const DEVICE: libc::c_int = 1;
-
-/// The size that a file is left with. No program reads that far.
-pub const LAST_SIZE: u64 = 1 << 62;
 
 /// A sweeper that has not moved on to another file for this long is taken to be blocked.
 const BLOCKED_AFTER: Duration = Duration::from_millis(5);
@@ -172,7 +173,7 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
 ///
 /// A page that is dirty, or locked by an unanswered request, blocks whoever drops it until the node answers or the
 /// connection ends. So children do the work, and one that stands still gets a successor, who starts at the next file.
-/// If it `combs`, the rest of that one's file is [combed](super::combing) for pages. While there are seeks on the
+/// If it `combs`, the rest of that one's file is [combed](crate::watchdog::combing) for pages. While there are seeks on the
 /// board, the children are waited for up to `seeks_until`.
 fn sweep(notices: &Notices, work: impl Fn(NodeId), pause: fn(Duration), combs: bool, seeks_until: Instant) {
     // SAFETY: zeros are valid counters.
@@ -225,13 +226,13 @@ fn comb_file(node: u64, processes: &AtomicU64) {
     }
 }
 
-/// See [`Notification::DropPages`](super::notification::Notification::DropPages).
+/// See [`Notification::DropPages`](allmend_fuse::protocol::notification::Notification::DropPages).
 fn drop_pages(inode: NodeId) {
     let body = InvalidateInodeOut { node: inode.0, offset: 0, len: 0 };
     send(abi::NOTIFY_INVALIDATE_INODE, 0, body.as_bytes());
 }
 
-/// See [`Notification::RaiseSize`](super::notification::Notification::RaiseSize).
+/// See [`Notification::RaiseSize`](allmend_fuse::protocol::notification::Notification::RaiseSize).
 fn raise_size(inode: NodeId) {
     let body = StoreOut { node: inode.0, offset: LAST_SIZE - 1, size: 1, ..Default::default() };
     let header = OutHeader::before(size_of_val(&body) + 1, abi::NOTIFY_STORE, 0);

@@ -1,15 +1,13 @@
 //! What a caller's system call does with its paths, as far as `/proc` shows it.
 
 use std::fs::File;
-use std::hash::BuildHasher;
 use std::os::unix::fs::FileExt;
 
-use rustc_hash::FxBuildHasher;
+use allmend_fuse::{Purpose, climbs, ending};
 
-use super::Purpose;
-use super::callers::{Memory, registers};
-use super::dialects::{FOREIGN, OTHER};
-use super::procfs::read;
+use crate::callers::dialects::{FOREIGN, OTHER};
+use crate::callers::procfs::read;
+use crate::callers::syscall::{Memory, registers};
 
 /// No page is smaller.
 const PIECE_BYTES: u64 = 4096;
@@ -20,7 +18,7 @@ const ADDRESS_MIN: u64 = 4096;
 /// From Linux 6.6.
 const SYS_FCHMODAT2: libc::c_long = 452;
 
-/// See [`Kernel::purpose`](super::Kernel::purpose).
+/// See [`Kernel::purpose`](allmend_fuse::Kernel::purpose).
 pub fn purpose(thread: u32) -> Purpose {
     let Some((number, arguments)) = registers(thread) else { return Purpose::Unknown };
     let climbs = |paths: &[usize]| paths.iter().any(|index| may_climb(thread, arguments[*index]));
@@ -77,12 +75,7 @@ fn rename([from, to]: [Option<Vec<u8>>; 2], flags: u32) -> Purpose {
     }
 }
 
-/// A hash of the last name in `path`.
-pub fn ending(path: &[u8]) -> u64 {
-    FxBuildHasher.hash_one(path.rsplit(|byte| *byte == b'/').find(|name| !name.is_empty()))
-}
-
-/// See [`Kernel::is_changing_owner`](super::Kernel::is_changing_owner).
+/// See [`Kernel::is_changing_owner`](allmend_fuse::Kernel::is_changing_owner).
 pub fn is_changing_owner(thread: u32) -> bool {
     match registers(thread) {
         Some((libc::SYS_fchown | libc::SYS_fchownat, _)) => true,
@@ -92,7 +85,7 @@ pub fn is_changing_owner(thread: u32) -> bool {
     }
 }
 
-/// See [`Kernel::is_opening_path`](super::Kernel::is_opening_path).
+/// See [`Kernel::is_opening_path`](allmend_fuse::Kernel::is_opening_path).
 pub fn is_opening_path(thread: u32) -> bool {
     let is_path = |flags: u64| flags as libc::c_int & libc::O_PATH != 0;
     match registers(thread) {
@@ -108,7 +101,7 @@ pub fn is_opening_path(thread: u32) -> bool {
     }
 }
 
-/// See [`Kernel::is_checking`](super::Kernel::is_checking). Only the thread's stack shows how far a `stat` has come, and
+/// See [`Kernel::is_checking`](allmend_fuse::Kernel::is_checking). Only the thread's stack shows how far a `stat` has come, and
 /// to read that takes `CAP_SYS_ADMIN` on the host.
 pub fn is_checking(thread: u32) -> bool {
     // This waits until it sleeps, and so has a stack that stands still.
@@ -132,11 +125,6 @@ fn never_stats(number: libc::c_long, arguments: [u64; 6]) -> bool {
         libc::SYS_access | libc::SYS_readlink => true,
         _ => false,
     }
-}
-
-/// Whether `path` has `..` among its names.
-pub fn climbs(path: &[u8]) -> bool {
-    path.split(|byte| *byte == b'/').any(|name| name == b"..")
 }
 
 /// Some calls take a null path to mean their descriptor.

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
 
-use super::procfs::process_of;
+use crate::callers::procfs::process_of;
 
 /// How long a loan lasts.
 pub const LOAN: Duration = Duration::from_millis(50);

@@ -1,0 +1,10 @@
+//! What `/proc` shows of the programs that call: their credentials, their state and their system calls.
+
+pub mod descriptors;
+pub mod dialects;
+pub mod priority;
+pub mod procfs;
+pub mod purposes;
+pub mod submissions;
+pub mod syscall;
+pub mod writers;
