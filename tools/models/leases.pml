@@ -1,5 +1,5 @@
 /*
- * Voiding a lease without a fence (crates/cluster/src/{heartbeat,void}.rs and crates/locks/src/cache/void.rs;
+ * Voiding a lease without a fence (crates/cluster/src/{liveness/heartbeat,detection/void}.rs and crates/locks/src/cache/void.rs;
  * the argument is in docs/recovery.md).
  *
  * A reader caches one lock and answers from it. It may be suspected, and may pause, between any two steps, and

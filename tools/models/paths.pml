@@ -1,5 +1,5 @@
 /*
- * Several paths under one fence: crates/iscsi/src/{registrar,keys,path}.rs and crates/cluster/src/fence.rs.
+ * Several paths under one fence: crates/iscsi/src/{registrar,keys,path}.rs and crates/cluster/src/recovery/fence.rs.
  *
  * One node has two paths, and sends one write at any moment: every fault that matters is some one write's.
  * Connections break at any step and any number of times, and what was in flight

@@ -1,5 +1,5 @@
 /*
- * The slot protocol: crates/cluster/src/{recovery,slot_lock,fence,join}.rs.
+ * The slot protocol: crates/cluster/src/{recovery,membership}.
  *
  * Three machines contend for one slot: its owner, which comes back as a second incarnation, and
  * two survivors. Any two of these four may fail, at any step. To fail is to be taken for dead, and

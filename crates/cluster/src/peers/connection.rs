@@ -25,8 +25,8 @@ use super::link::{Caller, ConnectionId, Link, STALL};
 use super::outlet::Outlet;
 use super::sequence::Cursor;
 use super::visitor::VISITOR;
-use crate::silence::Heard;
-use crate::slots::Reading;
+use crate::liveness::silence::Heard;
+use crate::sectors::slots::Reading;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(3);
 /// Room for every node of the largest cluster to call at once, and for tools.

@@ -20,7 +20,7 @@ use super::frame::Item;
 use super::outlet::Outlet;
 use super::sequence::Sequence;
 use crate::Gone;
-use crate::silence::Heard;
+use crate::liveness::silence::Heard;
 
 /// Two connections that are made within this time count as made at once. A connection that goes this long
 /// without an answer is taken to be broken.

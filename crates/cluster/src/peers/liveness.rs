@@ -13,9 +13,9 @@ use allmend_format::NodeId;
 use super::Peers;
 use super::frame::Item;
 use super::link::{Link, STALL};
-use crate::registrant::Pace;
-use crate::ring::Ring;
-use crate::silence::{Heard, Port};
+use crate::liveness::registrant::Pace;
+use crate::liveness::ring::Ring;
+use crate::liveness::silence::{Heard, Port};
 
 impl Peers {
     pub(super) async fn tick(self: Rc<Self>) {

@@ -35,9 +35,9 @@ use self::link::Link;
 use self::router::{Arrival, Routed, Router};
 pub use self::visitor::Visit;
 use crate::Gone;
-use crate::registrant::Registrant;
-use crate::ring::Ring;
-use crate::view_store::Audience;
+use crate::liveness::registrant::Registrant;
+use crate::liveness::ring::Ring;
+use crate::view::store::Audience;
 
 const READ_BYTES: usize = 64 << 10;
 

@@ -18,7 +18,7 @@ use super::frame::Progress;
 use super::handshake::Failure;
 use super::link::STALL;
 use crate::Result;
-use crate::registrant::our_keys;
+use crate::liveness::registrant::our_keys;
 
 impl Peers {
     /// Whether `peer`, who has called on `stream` and says that it has `key`, may be listened to.

@@ -1,0 +1,249 @@
+//! Rebuilding a damaged view from the control sectors, or a damaged control sector from the view.
+//!
+//! Either says enough to rebuild the other: a slot's generation, and whether it has a journal to replay.
+//! While one is damaged nobody can be kept out in the usual way, so every registered key is fenced first.
+//! A view that reads and cannot be written is treated alike, and is rebuilt from itself.
+//!
+//! A sector in which somebody looks for his own fence is never moved while it reads. He may only be paused, and in its
+//! old place it would tell him for ever that he may register again.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::time::UNIX_EPOCH;
+
+use allmend_device::{Disk, Swap};
+use allmend_env::wall_clock;
+use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
+use allmend_format::view::{Entry, Head, Roster, State};
+use allmend_format::{InSector, Protocols, SECTOR_BYTES, Sector, Slot, Superblock};
+use bytes::Bytes;
+use futures::future::try_join_all;
+
+use crate::admin::mkfs;
+use crate::admin::mounted::refuse_if_anybody_lives;
+use crate::liveness::registrant::withdraw;
+use crate::membership::full_table::register_among_the_dead;
+use crate::recovery::fence::fence_all_but;
+use crate::sectors::slots::{self, Reading};
+use crate::view::store;
+use crate::{Error, Exclusive, READ_PATIENCE, Result, Timing, read_sectors};
+
+/// A sector that was rebuilt.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mended {
+    /// The slot's control sector, from the view, or from nothing if that was damaged too.
+    Control(Slot),
+    /// The view, from the control sectors.
+    View,
+}
+
+/// A registered key that is about to take the volume, and what it must rebuild first.
+pub struct Mending {
+    disk: Disk,
+    key: ReservationKey,
+    /// What the disk holds, if any of that is damaged.
+    damaged: Option<Examined>,
+    /// Where those of the view's sectors are that can be read and not written, and may be moved.
+    unwritable: Vec<u64>,
+    /// The control sectors from before nobody was last found alive. Every mount changes one.
+    tenancies: Bytes,
+}
+
+/// The view and the control sectors. Each is `None` if it is damaged.
+type Examined = (Option<Roster>, Vec<(Slot, Option<Control>)>);
+
+impl Mending {
+    /// Registers `disk` and looks for damage. If there is any, it fails if a node lives. It changes nothing.
+    pub async fn begin(disk: &Disk, superblock: &Superblock) -> Result<Self> {
+        let key = register_among_the_dead(disk, superblock, Timing::default()).await?;
+        let mut mending =
+            Self { disk: disk.clone(), key, damaged: None, unwritable: Vec::new(), tenancies: Bytes::new() };
+        let look = async {
+            let (roster, controls) = examine(disk, superblock).await?;
+            mending.unwritable = unwritable_in_view(disk, superblock).await?;
+            if !mending.unwritable.is_empty()
+                || roster.is_none()
+                || controls.iter().any(|(_, control)| control.is_none())
+            {
+                mending.damaged = Some((roster, controls));
+                mending.refuse_if_mounted(superblock).await?;
+            }
+            Ok(())
+        };
+        match look.await {
+            Err(error) => Err(withdraw(disk, error).await),
+            Ok(()) => Ok(mending),
+        }
+    }
+
+    /// Fails if a node lives. It is quick if none has come since the last call.
+    pub async fn refuse_if_mounted(&mut self, superblock: &Superblock) -> Result<()> {
+        let offsets = Vec::from_iter(superblock.possible_slots().map(|slot| superblock.control_offset(slot)));
+        let tenancies = read_sectors(&self.disk, &offsets, Default::default()).await?.bytes;
+        if tenancies != self.tenancies {
+            refuse_if_anybody_lives(&self.disk, superblock, Some(superblock)).await?;
+            self.tenancies = tenancies;
+        }
+        Ok(())
+    }
+
+    /// If there is damage, fences everybody and looks again. It rebuilds nothing yet.
+    pub async fn fence(&mut self, superblock: &Superblock) -> Result<()> {
+        if self.damaged.is_some() {
+            // From here on this key is the sentinel, and must stay whatever fails.
+            mkfs::reserve(&self.disk).await?;
+            note_fences(&self.disk, superblock).await?;
+            fence_all_but(&self.disk, &[self.key]).await?;
+            self.damaged = Some(examine(&self.disk, superblock).await?);
+        }
+        Ok(())
+    }
+
+    /// What [`Self::finish`] will rebuild.
+    pub fn plan(&self) -> Vec<Mended> {
+        let Some((roster, controls)) = &self.damaged else { return Vec::new() };
+        let controls = controls.iter().filter(|(_, control)| control.is_none());
+        controls
+            .map(|(slot, _)| Mended::Control(*slot))
+            .chain((roster.is_none() || !self.unwritable.is_empty()).then_some(Mended::View))
+            .collect()
+    }
+
+    /// Where those of the sectors to be rebuilt are that must be moved unless a write cures them.
+    pub async fn bad_sectors(&self, superblock: &Superblock) -> Result<Vec<u64>> {
+        let places = |mended| match mended {
+            Mended::Control(slot) => vec![superblock.control_offset(slot)],
+            Mended::View => store::offsets(superblock),
+        };
+        let offsets = Vec::from_iter(self.plan().into_iter().flat_map(places));
+        let unreadable = read_sectors(&self.disk, &offsets, Default::default()).await?.unreadable;
+        let is_bad = |offset: &u64| unreadable.contains(offset) || self.unwritable.contains(offset);
+        Ok(offsets.into_iter().filter(is_bad).collect())
+    }
+
+    /// Rebuilds that, where `superblock` now has it, and takes the volume. It comes after [`Self::fence`].
+    pub async fn finish(self, superblock: &Superblock) -> Result<Exclusive> {
+        let mended = self.plan();
+        if let Some(examined) = self.damaged {
+            rebuild(&self.disk, superblock, self.key, examined).await?;
+        }
+        Exclusive::take_as(&self.disk, superblock, self.key, mended).await
+    }
+}
+
+/// Those of the sectors at `offsets` that the disk reads and will not write. Each is swapped for itself, so this changes
+/// nothing, even on a mounted volume.
+pub async fn unwritable_sectors(disk: &Disk, offsets: &[u64]) -> Result<Vec<u64>> {
+    let read = read_sectors(disk, offsets, Default::default()).await?;
+    let probe =
+        async |(offset, sector): (&u64, &Sector)| match disk.compare_and_write(*offset, sector, sector).await
+        {
+            Err(allmend_device::Error::Medium(_)) => Ok(Some(*offset)),
+            Ok(_) | Err(allmend_device::Error::NoSpace) => Ok(None),
+            Err(error) => Err(error),
+        };
+    let sectors = offsets.iter().zip(read.bytes.as_chunks::<SECTOR_BYTES>().0);
+    let probes = sectors.filter(|(offset, _)| !read.unreadable.contains(offset)).map(probe);
+    Ok(try_join_all(probes).await?.into_iter().flatten().collect())
+}
+
+/// The view's sectors that cannot be written. A head that gives the volume to a tool is left out: that tool goes by it.
+async fn unwritable_in_view(disk: &Disk, superblock: &Superblock) -> Result<Vec<u64>> {
+    let mut unwritable = unwritable_sectors(disk, &store::offsets(superblock)).await?;
+    let offset = superblock.view_offset(0);
+    if unwritable.contains(&offset) {
+        let sector = disk.read(offset, SECTOR_BYTES).await?;
+        let head = sector.first_chunk().and_then(|it| Head::decode(it, superblock.volume, 0));
+        unwritable.retain(|it| *it != offset || head.as_ref().is_none_or(|head| head.exclusive.is_none()));
+    }
+    Ok(unwritable)
+}
+
+/// Leaves a fencer's note in each slot that is taken. A tenant that lost its key and found none might register again.
+async fn note_fences(disk: &Disk, superblock: &Superblock) -> Result<()> {
+    let is_unnoted = |tenant: &&mut Tenant| !tenant.fenced && tenant.fencers == Fencers::None;
+    let mut is_done = false;
+    while !std::mem::replace(&mut is_done, true) {
+        for (slot, control) in slots::read_all(disk, superblock, Default::default()).await? {
+            let Some(mut control) = control else { continue };
+            let old = control.encode(superblock.volume, slot.0);
+            let Some(tenant) = control.tenant.as_mut().filter(is_unnoted) else { continue };
+            tenant.fencers = Fencers::Several;
+            let new = control.encode(superblock.volume, slot.0);
+            match disk.compare_and_write(superblock.control_offset(slot), &old, &new).await {
+                // Then `rebuild` must write that sector, or nothing is replayed.
+                Err(allmend_device::Error::Medium(_)) => {}
+                swap => is_done &= swap? == Swap::Done,
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Writes every control sector, and a view in which `key` is the sentinel.
+async fn rebuild(
+    disk: &Disk,
+    superblock: &Superblock,
+    key: ReservationKey,
+    examined: Examined,
+) -> Result<()> {
+    let (old, controls) = examined;
+    // Lost numbers must still go on rising, so they are taken from the time of day: no slot can have had
+    // one tenant for each second since 1970, nor the volume one view for each microsecond.
+    let age = wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
+    let mut roster = Roster::empty(superblock, key);
+    for ((slot, control), entry) in controls.into_iter().zip(&mut roster.entries) {
+        let is_unchanged = control.as_ref().is_some_and(|control| control.tenant.is_none());
+        let mut control = match (control, &old) {
+            (Some(control), _) => control,
+            (None, None) => {
+                // Its journal, if it is open, still says whose it is, and `fsck` replays it.
+                Control {
+                    generation: age.as_secs().min(u64::from(u32::MAX) - 1_000_000) as u32,
+                    ..Control::default()
+                }
+            }
+            (None, Some(old)) => control_for(old.entries[usize::from(slot.0)]),
+        };
+        if let Some(tenant) = &mut control.tenant {
+            (tenant.fenced, tenant.recoverer) = (true, None);
+            entry.state = State::Evicted;
+        }
+        entry.generation = control.generation;
+        let sector = control.encode(superblock.volume, slot.0);
+        match disk.write(superblock.control_offset(slot), Bytes::copy_from_slice(&sector)).await {
+            Err(allmend_device::Error::Medium(_)) if is_unchanged => {}
+            written => written?,
+        }
+    }
+    roster.head.number = old.map_or(age.as_micros() as u64, |old| old.head.number + 1);
+    roster.head.folded = roster.head.number;
+    store::overwrite(disk, superblock, &roster).await
+}
+
+async fn examine(disk: &Disk, superblock: &Superblock) -> Result<Examined> {
+    let roster = match store::read(disk, superblock, Reading::Hint, READ_PATIENCE).await {
+        Err(Error::DamagedView | Error::Unreadable(_)) => None,
+        found => Some(found?.0),
+    };
+    let mut controls = slots::read_all(disk, superblock, READ_PATIENCE).await?;
+    // Of the two, the view has the later generation, which is the safe one to go on from.
+    for (entry, (_, control)) in roster.iter().flat_map(|roster| &roster.entries).zip(&mut controls) {
+        control.take_if(|control| entry.contradicts(control));
+    }
+    Ok((roster, controls))
+}
+
+/// A control sector that agrees with the view's `entry`. Its tenant, if it has one, is marked as fenced.
+fn control_for(entry: Entry) -> Control {
+    let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
+    let tenant = Tenant {
+        key: ReservationKey(0),
+        address,
+        protocols: Protocols::SPOKEN,
+        fenced: true,
+        recoverer: None,
+        fencers: Fencers::None,
+    };
+    let tenant = (entry.state != State::Absent).then_some(tenant);
+    Control { generation: entry.generation.max(1), tenant, ..Control::default() }
+}

@@ -1,0 +1,7 @@
+//! What the administrator's commands do to a volume without being members.
+
+pub(crate) mod exclusive;
+pub(crate) mod mend;
+pub(crate) mod mkfs;
+pub(crate) mod mounted;
+pub(crate) mod status;

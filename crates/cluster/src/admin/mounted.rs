@@ -1,0 +1,162 @@
+//! Whether a node still has the volume mounted, which `fsck`, `mkfs` and `grow` must know before they fence it.
+//!
+//! A tool is in no hurry, and what it does next cannot be undone. So a node that answers on its port is mounted,
+//! however long it has been without the disk. And a silent one gets the time that it was mounted with.
+//!
+//! An answer says nothing on a disk without a reservation. That is a snapshot, whose slots name the nodes of the
+//! original, or else the array has lost it, which ends every mount.
+
+use std::io::ErrorKind;
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use allmend_device::Disk;
+use allmend_env::{now, sleep, timeout};
+use allmend_format::slot::{Control, ReservationKey, Tenant, Writer};
+use allmend_format::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, VolumeId};
+use futures::future::join_all;
+
+use crate::liveness::registrant::{Registrant, our_keys};
+use crate::liveness::silence::{Port, find_dead};
+use crate::sectors::slots;
+use crate::{Error, Result, Timing, Visit, read_sectors};
+
+const KNOCK_TIME: Duration = Duration::from_secs(1);
+const READS_MAX: usize = 16;
+
+/// Fails if `slot` has a tenant that lives.
+pub(crate) async fn refuse_if_alive(me: &Registrant, slot: Slot, control: &Control) -> Result<()> {
+    let Some(tenant) = control.tenant.as_ref().filter(|tenant| !tenant.fenced) else { return Ok(()) };
+    let (node, began) = (control.node_in(slot), now());
+    let is_reserved = me.disk.is_reserved().await?;
+    let port = async || knock(Some(&me.superblock), node, tenant.address).await;
+    let answers = async {
+        while port().await != Port::Answers {
+            sleep(me.timing.beat).await;
+        }
+    };
+    let is_dead = async {
+        while find_dead(me, Writer { key: tenant.key, node: Some(node) }, None).await?.is_some() {
+            if began.elapsed() >= patience(tenant.key) || port().await == Port::Refuses {
+                return Result::<_>::Ok(true);
+            }
+            sleep(me.timing.beat).await;
+        }
+        Ok(false)
+    };
+    tokio::select! {
+        biased;
+        () = answers, if is_reserved => {}
+        is_dead = is_dead => if is_dead? { return Ok(()) },
+    }
+    Err(mounted(node, control, tenant))
+}
+
+/// Fails with [`Error::Mounted`] if some slot has a tenant that lives. It only reads.
+pub async fn check_nobody_lives(disk: &Disk, superblock: &Superblock) -> Result<()> {
+    let controls = slots::read_all(disk, superblock, Duration::ZERO).await?;
+    let is_vacant = |control: &Control| control.tenant.as_ref().is_none_or(|tenant| tenant.fenced);
+    if controls.iter().all(|(_, control)| control.as_ref().is_some_and(is_vacant)) {
+        return Ok(());
+    }
+    refuse_if_anybody_lives(disk, superblock, Some(superblock)).await
+}
+
+/// Fails if anybody beats or answers. It is for a volume that is too damaged to be joined, and `superblock` is
+/// `None` if even that is lost. The tables have the same place on every volume, so any `layout` will do.
+pub(crate) async fn refuse_if_anybody_lives(
+    disk: &Disk,
+    layout: &Superblock,
+    superblock: Option<&Superblock>,
+) -> Result<()> {
+    let read = async |offsets: Vec<u64>| read_each_twice_alike(disk, &offsets).await;
+    let slots = || (0..SLOTS_MAX).map(Slot);
+    let heartbeats = || {
+        let lobby = layout.view_area().step_by(SECTOR_BYTES);
+        read(lobby.chain(slots().map(|slot| layout.heartbeat_offset(slot))).collect())
+    };
+    let decode = |slot: Slot, sector: &Sector| {
+        let volume = superblock.map_or_else(|| VolumeId::of_sector(sector), |it| it.volume);
+        let control = Control::decode(sector, volume, slot.0)?;
+        let tenant = control.tenant.clone().filter(|tenant| !tenant.fenced)?;
+        Some((volume, control.node_in(slot), control, tenant))
+    };
+    let table = read(slots().map(|slot| layout.control_offset(slot)).collect()).await?;
+    let mut tenants: Vec<_> =
+        slots().zip(table.as_chunks().0).filter_map(|(slot, sector)| decode(slot, sector)).collect();
+    let mut known = superblock.cloned();
+    if superblock.is_none() {
+        // Nothing says which control sectors a repair has moved.
+        let moved = read(layout.stand_ins().step_by(SECTOR_BYTES).collect()).await?;
+        tenants.extend(
+            moved.as_chunks().0.iter().filter_map(|sector| slots().find_map(|slot| decode(slot, sector))),
+        );
+        known = Superblock::decode(&read(vec![layout.copy_addr().offset()]).await?).ok();
+    }
+
+    // The last write of a node that has just died may still land.
+    sleep(Timing::LEASE).await;
+    let (before, mut keys, began) = (heartbeats().await?, our_keys(disk).await?, now());
+    let is_reserved = disk.is_reserved().await?;
+    loop {
+        let knocks = tenants.iter().map(|(volume, node, _, tenant)| {
+            knock(known.as_ref().filter(|it| it.volume == *volume), *node, tenant.address)
+        });
+        for ((_, node, control, tenant), port) in tenants.iter().zip(join_all(knocks).await) {
+            match port {
+                Port::Answers if is_reserved => return Err(mounted(*node, control, tenant)),
+                Port::Refuses => keys.retain(|key| *key != tenant.key),
+                Port::Answers | Port::Silent => {}
+            }
+        }
+        if began.elapsed() >= keys.iter().copied().map(patience).fold(Timing::default().fence_after, Ord::max)
+        {
+            break;
+        }
+        sleep(KNOCK_TIME).await;
+    }
+    match heartbeats().await? == before {
+        true => Ok(()),
+        false => Err(Error::Mounted("a node that still writes its heartbeat".to_owned())),
+    }
+}
+
+/// Reads each sector until it gives the same twice in a row, since a bit that flipped on the way is no sign of life.
+/// For one that never does, the last read counts.
+async fn read_each_twice_alike(disk: &Disk, offsets: &[u64]) -> Result<Vec<u8>> {
+    let read = async || Result::<_>::Ok(read_sectors(disk, offsets, Duration::ZERO).await?.bytes);
+    let (mut sectors, mut unsettled) = (read().await?.to_vec(), Vec::from_iter(0..offsets.len()));
+    for _ in 1..READS_MAX {
+        let again = read().await?;
+        let (old, new) = (sectors.as_chunks_mut::<SECTOR_BYTES>().0, again.as_chunks().0);
+        unsettled.retain(|at| std::mem::replace(&mut old[*at], new[*at]) != new[*at]);
+        if unsettled.is_empty() {
+            break;
+        }
+    }
+    Ok(sectors)
+}
+
+/// For how long the owner of `key` may be silent, beyond what is usual.
+pub(crate) fn patience(key: ReservationKey) -> Duration {
+    key.patience().unwrap_or_default()
+}
+
+fn mounted(node: NodeId, control: &Control, tenant: &Tenant) -> Error {
+    Error::Mounted(format!("node {node} ({}) at {}", control.name, tenant.address))
+}
+
+/// Calls `node`. Without the volume's secret, it is enough that the answer has its slot and generation.
+pub(crate) async fn knock(superblock: Option<&Superblock>, node: NodeId, address: SocketAddr) -> Port {
+    let call = async {
+        match superblock {
+            Some(superblock) => Visit::open(superblock, node, address).await.map(drop),
+            None => Visit::hail(node, address).await,
+        }
+    };
+    match timeout(KNOCK_TIME, call).await {
+        Ok(Ok(())) => Port::Answers,
+        Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Port::Refuses,
+        _ => Port::Silent,
+    }
+}

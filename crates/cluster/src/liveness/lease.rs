@@ -1,0 +1,155 @@
+//! The lease: for how long a node may answer from its caches without asking the disk.
+//!
+//! Fencing stops a node's writes, not its stale answers. So a node counts its lease from when it
+//! *sent* its last heartbeat that succeeded, and the others count from when they first *saw* the
+//! heartbeat that still stands after the fence. Seeing comes after sending, so with a margin for
+//! the clocks' rates the others' count always ends later. No two clocks are ever compared.
+//!
+//! On a slow disk a lease is over before its heartbeat returns. A call then waits for a heartbeat that was sent
+//! after it began to wait. That proves that the node's locks were still its own at that moment, which is all that
+//! one answer needs. The kernel may keep nothing of such an answer.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use allmend_env::{Bug, Instant, now, planted, reached, sleep_until};
+use allmend_format::slot::Writer;
+use tokio::sync::Notify;
+
+use crate::liveness::registrant::Registrant;
+use crate::liveness::silence::Silence;
+use crate::{Fenced, Result, Timing};
+
+/// This node's own lease.
+#[derive(Default)]
+pub(crate) struct Lease {
+    end: Cell<Instant>,
+    /// When the last heartbeat that succeeded was sent.
+    last_beat: Cell<Instant>,
+    /// How long the disk took over it.
+    last_beat_took: Cell<Duration>,
+    /// For how long every heartbeat has taken longer than a lease. One long wait counts for little.
+    slow_for: Cell<Duration>,
+    doubt: Cell<Doubt>,
+    /// Set once the node has stopped or is leaving. No heartbeat renews the lease after that.
+    is_over: Cell<bool>,
+    renewal: Notify,
+}
+
+/// Whether the lease may have been declared void (see `void`). Heartbeats go on meanwhile, but renew nothing.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Doubt {
+    #[default]
+    None,
+    /// A heartbeat has replaced, or is about to replace, something that may be a mark.
+    ViewUnread,
+    /// The view has been read since. The doubt ends when it trusts this node.
+    ViewRead,
+}
+
+impl Lease {
+    pub fn end(&self) -> Instant {
+        if planted(Bug::NoLease) && !self.is_over.get() {
+            return now() + Timing::LEASE;
+        }
+        self.end.get()
+    }
+
+    pub fn last_beat(&self) -> Instant {
+        self.last_beat.get()
+    }
+
+    pub fn last_beat_took(&self) -> Duration {
+        self.last_beat_took.get()
+    }
+
+    pub fn slow_for(&self) -> Duration {
+        self.slow_for.get()
+    }
+
+    /// Notes that the heartbeat that was `sent` at that time has succeeded.
+    pub fn note_beat(&self, sent: Instant) {
+        if !self.is_over.get() {
+            self.last_beat.set(sent);
+            let took = sent.elapsed();
+            self.last_beat_took.set(took);
+            self.slow_for.update(|sum| match took >= Timing::LEASE {
+                true => sum + took.min(Timing::LEASE * 4),
+                false => Duration::ZERO,
+            });
+        }
+    }
+
+    /// Notes that the next heartbeat may replace a mark.
+    pub fn doubt(&self) {
+        if !planted(Bug::RenewUnawares) {
+            self.doubt.set(Doubt::ViewUnread);
+        }
+    }
+
+    /// Ends what is left of the lease. If a mark is found while some is, this machine's clock has stood still.
+    pub fn cut_short(&self) {
+        self.end.update(|end| end.min(now()));
+    }
+
+    pub fn needs_view(&self) -> bool {
+        self.doubt.get() == Doubt::ViewUnread
+    }
+
+    /// Notes a read of the view that was sent after the last heartbeat had succeeded.
+    pub fn note_view_read(&self) {
+        self.doubt.set(Doubt::ViewRead);
+    }
+
+    /// Extends the lease as far as the last heartbeat allows, given whether this node's copy of the view
+    /// trusts it. True if the lease had run out.
+    pub fn renew(&self, is_trusted: bool) -> bool {
+        if is_trusted && self.doubt.get() == Doubt::ViewRead {
+            self.doubt.set(Doubt::None);
+        }
+        let end = self.last_beat.get() + Timing::LEASE;
+        if self.is_over.get() || self.doubt.get() != Doubt::None || end <= self.end.get() {
+            return false;
+        }
+        let before = self.end.replace(end);
+        self.renewal.notify_waiters();
+        before != Instant::ZERO && before <= now()
+    }
+
+    pub fn end_for_good(&self) {
+        self.is_over.set(true);
+        self.end.set(Instant::ZERO);
+        self.last_beat.set(Instant::ZERO);
+    }
+
+    /// Waits until the lease is valid, or has been renewed by a heartbeat that was sent after this call.
+    ///
+    /// A node whose lease has lapsed need not stop: the next heartbeat that succeeds proves that nobody has
+    /// fenced it, and renews the lease once the node knows what is still its own.
+    pub async fn confirmed(&self) {
+        let began = now();
+        while self.end() <= now().min(began + Timing::LEASE) {
+            self.renewal.notified().await;
+        }
+    }
+}
+
+/// Waits until a fenced node can no longer answer from any cache.
+pub(crate) async fn wait_out(me: &Registrant, fenced: &Fenced, mut silence: Silence) -> Result<()> {
+    if planted(Bug::NoLease) {
+        return Ok(());
+    }
+    let writer = Writer { key: fenced.key(), node: Some(fenced.node()) };
+    match me.pulse(writer).await? {
+        None => silence = Silence::new(me),
+        pulse if silence.observe(me, &pulse) => reached("a heartbeat landed just before the fence"),
+        Some(_) => {}
+    }
+    tokio::select! {
+        biased;
+        // Someone who began to watch earlier has counted it out already.
+        () = me.views.wait_for(|roster| roster.is_over(fenced.node())) => {}
+        () = sleep_until(silence.first_seen() + Timing::LEASE + Timing::LEASE_MARGIN) => {}
+    }
+    Ok(())
+}

@@ -1,0 +1,82 @@
+//! Getting a registration when the array's table of them is full.
+//!
+//! Only a registrant can fence, so a table that is full of the dead would keep everybody out for good. A newcomer
+//! therefore takes one path's registration from a node that is plainly dead. Nothing here bears on safety: that node
+//! is fenced later like any other, and a wrong guess costs it a path, or its mount.
+
+use allmend_device::Disk;
+use allmend_env::{random, reached, sleep};
+use allmend_format::slot::{Control, Heartbeat, ReservationKey};
+use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock};
+use futures::future::join_all;
+
+use crate::admin::mounted::{knock, patience};
+use crate::liveness::registrant::register_key;
+use crate::liveness::silence::Port;
+use crate::sectors::slots;
+use crate::{Error, Result, Timing};
+
+/// Like [`register_key`], but it makes room if that can be done.
+pub(crate) async fn register_among_the_dead(
+    disk: &Disk,
+    superblock: &Superblock,
+    timing: Timing,
+) -> Result<ReservationKey> {
+    loop {
+        match register_key(disk, timing).await {
+            Err(Error::Disk(allmend_device::Error::TooManyRegistrations)) => {}
+            outcome => return outcome,
+        }
+        if !make_room(disk, superblock, timing).await? {
+            // Somebody else may have fenced the dead meanwhile.
+            return register_key(disk, timing).await;
+        }
+    }
+}
+
+/// Takes a registration from some dead tenant. False if none has one.
+async fn make_room(disk: &Disk, superblock: &Superblock, timing: Timing) -> Result<bool> {
+    let controls = slots::read_all(disk, superblock, crate::READ_PATIENCE).await?.into_iter();
+    let looks = controls.map(|(slot, control)| key_if_dead(disk, superblock, timing, slot, control));
+    let mut dead: Vec<_> = join_all(looks).await.into_iter().flatten().collect();
+    while !dead.is_empty() {
+        // At random, since a whole farm may be starting at once.
+        let key = dead.swap_remove(random() as usize % dead.len());
+        if disk.free_registration(key.0).await? {
+            reached("a registration was taken from a dead node");
+            tracing::warn!(
+                "the disk had no room for a registration; one of the dead key {key} has been given up"
+            );
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// The key of the slot's tenant, if that neither beats nor answers for as long as it would take to be fenced.
+async fn key_if_dead(
+    disk: &Disk,
+    superblock: &Superblock,
+    timing: Timing,
+    slot: Slot,
+    control: Option<Control>,
+) -> Option<ReservationKey> {
+    let control = control?;
+    let tenant = control.tenant.as_ref()?;
+    // Its count, since a guardian's mark changes the sector too.
+    let heartbeat = async || {
+        let bytes = disk.read(superblock.heartbeat_offset(slot), SECTOR_BYTES).await.ok()?;
+        Heartbeat::decode(bytes.first_chunk()?, superblock.volume, slot.0).map(|it| (it.key, it.count))
+    };
+    let port = async || knock(Some(superblock), control.node_in(slot), tenant.address).await;
+    let wait = match port().await {
+        Port::Answers => return None,
+        Port::Refuses => Timing::LEASE,
+        Port::Silent => timing.fence_after.max(patience(tenant.key)),
+    };
+    // The last write of a node that has just died may still land.
+    sleep(Timing::LEASE).await;
+    let before = heartbeat().await;
+    sleep(wait).await;
+    (heartbeat().await == before && port().await != Port::Answers).then_some(tenant.key)
+}

@@ -1,0 +1,267 @@
+//! Becoming a member, and ceasing to be one.
+//!
+//! A node registers a key, claims a slot, beats in it, and enters the view. It leaves in the
+//! opposite order, except that the slot is freed before the view says so, just as in a recovery.
+//! Whichever step it dies after, `watch` or `strays` finds what it left.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::rc::Rc;
+
+use allmend_env::{failpoint, random, reached, sleep};
+use allmend_format::slot::{Control, Fencers, Tenant, Writer};
+use allmend_format::view::State;
+use allmend_format::{NodeId, Protocols, Slot};
+
+use crate::admin::exclusive;
+use crate::liveness::registrant::Registrant;
+use crate::liveness::silence::{Silence, find_dead};
+use crate::liveness::witness;
+use crate::recovery::{Recovered, recover};
+use crate::sectors::slots::Reading;
+use crate::{Error, Replay, Result};
+
+/// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there.
+pub(crate) async fn take_slot(
+    me: &Rc<Registrant>,
+    address: SocketAddr,
+    protocols: Protocols,
+    replay: &Replay,
+) -> Result<NodeId> {
+    exclusive::clear_if_abandoned(me).await?;
+    me.disk.rely_on_reservation();
+    if !me.disk.is_reserved().await? {
+        return Err(Error::NoReservation);
+    }
+    Claim { me, address, protocols, replay, unwritable: RefCell::default() }.find_slot().await
+}
+
+/// Fails if a live node has no version of the protocol in common with this one. Once in the view, the two
+/// would take each other for cut off, and the older might be the one to be fenced.
+pub(crate) async fn check_protocols(
+    me: &Registrant,
+    ours: Protocols,
+    controls: &[(Slot, Control)],
+) -> Result<()> {
+    for (slot, control) in controls {
+        let node = control.node_in(*slot);
+        let Some(tenant) = control.tenant.as_ref().filter(|tenant| !tenant.fenced) else { continue };
+        if ours.agree(tenant.protocols).is_none()
+            && find_dead(me, Writer { key: tenant.key, node: Some(node) }, None).await?.is_none()
+        {
+            return Err(Error::Protocol { node, theirs: tenant.protocols, ours });
+        }
+    }
+    Ok(())
+}
+
+/// Takes a registrant that has just become `node` into the view.
+pub(crate) async fn enter_view(me: &Registrant, node: NodeId) -> Result<()> {
+    failpoint("cluster.join.before_view").await;
+    while me.views.roster().state(node) == Some(State::Absent) {
+        exclusive::clear_if_abandoned(me).await?;
+        me.record_in_view(|roster| roster.admit(node)).await?;
+    }
+    me.renew_lease();
+    failpoint("cluster.join.after_view").await;
+    Ok(())
+}
+
+/// Gives up the slot, if any, and the key. The journal is empty and no lock is held.
+pub(crate) async fn leave(me: &Registrant) -> Result<()> {
+    me.lease.end_for_good();
+    give_up_slot(me).await?;
+    failpoint("cluster.leave.before_unregister").await;
+    me.unregister().await
+}
+
+async fn give_up_slot(me: &Registrant) -> Result<()> {
+    if let Some(node) = me.node.take() {
+        // A heartbeat still in flight must not land on the next tenant's.
+        drop(me.last_heartbeat.lock().await);
+        failpoint("cluster.leave.before_free").await;
+        me.tenancy.take();
+        me.heartbeat_witness.take();
+        let free = |control: &mut Control| {
+            if control.tenant_if(node).is_some() {
+                control.generation += 1;
+                control.tenant = None;
+            }
+        };
+        me.edit_control(node.slot, free).await?;
+        failpoint("cluster.leave.before_view").await;
+        me.record_in_view(|roster| roster.remove(node)).await?;
+    }
+    Ok(())
+}
+
+/// A joining node's search for a slot.
+struct Claim<'a> {
+    me: &'a Rc<Registrant>,
+    address: SocketAddr,
+    protocols: Protocols,
+    replay: &'a Replay,
+    /// The slots whose control or heartbeat sectors could not be written, and the disk's errors.
+    unwritable: RefCell<BTreeMap<Slot, Error>>,
+}
+
+impl Claim<'_> {
+    /// Claims the slot that this name had, or else a free one, or else that of a dead node.
+    async fn find_slot(&self) -> Result<NodeId> {
+        let mut controls = self.only_open(self.me.agreed_controls().await?);
+        // A node that cannot stay must not claim a slot even briefly, or it would turn away others that join.
+        check_protocols(self.me, self.protocols, &controls).await?;
+        if !self.me.name.is_empty() {
+            let own = || controls.iter().filter(|(_, control)| control.name == self.me.name);
+            if let Some(node) = self.take_from_the_dead(own()).await? {
+                return Ok(node);
+            }
+            for (slot, _) in own().filter(|(_, control)| control.tenant.is_none()) {
+                if let Some(node) = self.claim(*slot).await? {
+                    return Ok(node);
+                }
+            }
+            if let Some((slot, control)) = own().find(|(_, control)| control.tenant.is_some()) {
+                let (node, name) = (control.node_in(*slot), &control.name);
+                tracing::warn!("node {node} is also called {name}; give each node a --name of its own");
+            }
+        }
+        loop {
+            if let Some(node) = self.take_free(&controls).await? {
+                return Ok(node);
+            }
+            reached("a mount found no free slot");
+            if let Some(node) = self.take_from_the_dead(controls.iter()).await? {
+                return Ok(node);
+            }
+            let before = std::mem::replace(&mut controls, self.only_open(self.me.controls().await?));
+            let is_settled =
+                |(_, control): &(_, Control)| control.tenant.as_ref().is_some_and(|it| !it.fenced);
+            if controls == before && controls.iter().all(is_settled) {
+                let failure = self.unwritable.take().into_values().next();
+                return Err(failure.unwrap_or(Error::NoFreeSlot(self.me.superblock.open_slots)));
+            }
+        }
+    }
+
+    /// Leaves out the slots that a growth has not opened yet. They have no journal, or not every member
+    /// knows where it is. Those that have proved unwritable are left out too.
+    fn only_open(&self, mut controls: Vec<(Slot, Control)>) -> Vec<(Slot, Control)> {
+        controls.truncate(self.me.superblock.open_slots.into());
+        controls.retain(|(slot, _)| !self.unwritable.borrow().contains_key(slot));
+        controls
+    }
+
+    /// Claims a free slot, sparing those that an absent node may want back.
+    async fn take_free(&self, controls: &[(Slot, Control)]) -> Result<Option<NodeId>> {
+        let free = controls.iter().filter(|(_, control)| control.tenant.is_none());
+        let (unnamed, named): (Vec<_>, Vec<_>) = free.partition(|(_, control)| control.name.is_empty());
+        for mut candidates in [unnamed, named] {
+            // The lowest is tried first, to keep the slots in use together. If another node has just taken
+            // it, a whole farm may be starting at once, so further tries are random.
+            let mut index = 0;
+            while !candidates.is_empty() {
+                if let Some(node) = self.claim(candidates.swap_remove(index).0).await? {
+                    return Ok(Some(node));
+                }
+                index = random() as usize % candidates.len().max(1);
+            }
+        }
+        Ok(None)
+    }
+
+    /// Recovers one of these slots whose tenant is dead, and claims it.
+    async fn take_from_the_dead(
+        &self,
+        controls: impl Iterator<Item = &(Slot, Control)>,
+    ) -> Result<Option<NodeId>> {
+        let tenant = |(slot, control): &(Slot, Control)| {
+            let node = control.node_in(*slot);
+            Some((node, Writer { key: control.tenant.as_ref()?.key, node: Some(node) }))
+        };
+        let mut tenants = self.without_the_living(controls.filter_map(tenant).collect()).await?;
+        while !tenants.is_empty() {
+            let (dead, writer) = tenants.swap_remove(random() as usize % tenants.len());
+            let Some(silence) = find_dead(self.me, writer, Some(self.address)).await? else { continue };
+            match recover(self.me, dead, silence, self.replay).await? {
+                Recovered::Here => reached("remount won the race"),
+                Recovered::Elsewhere => reached("remount lost the race"),
+                Recovered::NotYet => reached("remount gave up on its old slot"),
+            }
+            failpoint("cluster.join.after_recovery").await;
+            if let Some(node) = self.claim(dead.slot).await? {
+                return Ok(Some(node));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Leaves out the tenants that are plainly beating. Two reads of all heartbeats save watching each in
+    /// turn.
+    async fn without_the_living(&self, mut tenants: Vec<(NodeId, Writer)>) -> Result<Vec<(NodeId, Writer)>> {
+        if tenants.len() > 1 {
+            let nodes: Vec<_> = tenants.iter().map(|(node, _)| *node).collect();
+            let before = self.me.pulses(&nodes).await?;
+            sleep(self.me.timing.suspect_after).await;
+            let after = self.me.pulses(&nodes).await?;
+            tenants.retain(|(node, _)| {
+                let mut silence = Silence::new(self.me);
+                silence.observe(self.me, &before[&node.slot]);
+                !silence.observe(self.me, &after[&node.slot])
+            });
+        }
+        Ok(tenants)
+    }
+
+    /// Claims `slot` if it is free, and keeps it if a heartbeat can be written there.
+    async fn claim(&self, slot: Slot) -> Result<Option<NodeId>> {
+        let Self { me, address, protocols, .. } = *self;
+        if self.unwritable.borrow().contains_key(&slot) {
+            return Ok(None);
+        }
+        let claim = |control: &mut Control| {
+            if control.tenant.is_none() {
+                control.name.clone_from(&me.name);
+                control.tenant = Some(Tenant {
+                    key: me.key,
+                    address,
+                    protocols,
+                    fenced: false,
+                    recoverer: None,
+                    fencers: Fencers::None,
+                });
+            }
+        };
+        let control = match me.edit_control(slot, claim).await {
+            Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {
+                // A write that fails may have landed, and a slot that names our key must not be left behind.
+                let control = me.control(slot, Reading::Durable).await?;
+                if control.tenant.is_none() {
+                    tracing::warn!(
+                        "passing over slot {slot}, whose control sector cannot be written: {error}"
+                    );
+                    self.unwritable.borrow_mut().insert(slot, error);
+                }
+                control
+            }
+            control => control?,
+        };
+        if control.tenant.as_ref().is_none_or(|tenant| tenant.key != me.key) {
+            return Ok(None);
+        }
+        me.node.set(Some(control.node_in(slot)));
+        me.tenancy.set(Some(witness::of_tenancy(me, control.node_in(slot))));
+        me.heartbeat_witness.replace(Some(witness::of_heartbeat(me, control.node_in(slot))));
+        failpoint("cluster.join.after_claim").await;
+        match me.beat().await {
+            Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {
+                tracing::warn!("passing over slot {slot}, whose heartbeat cannot be written: {error}");
+                self.unwritable.borrow_mut().insert(slot, error);
+                give_up_slot(me).await?;
+                Ok(None)
+            }
+            beat => beat.map(|()| me.node.get()),
+        }
+    }
+}

@@ -1,0 +1,218 @@
+//! Fencing: making sure that a node's writes have ended for good.
+//!
+//! That a key is missing from the list does not prove it: the disk may still be draining the commands sent
+//! under it, and in a failover that can take a minute. There are two proofs, and no timeout is one of them.
+//!
+//! The usual one is the GOOD status of PREEMPT AND ABORT. It counts only for a sole fencer, since two may each
+//! take some of the victim's paths. So a fencer first leaves a note in the victim's slot. Afterwards it records
+//! the fence there, and the others go by that record.
+//!
+//! If no record comes, or the answers were not clean, or the key has no slot, the proof is a reset of the disk.
+//! One is also tried if the victim lacks a path, and a controller may have given it an older key back.
+//! A second fencer that finds no key left to take spoils nothing, so the first one's record still ends its wait.
+
+use std::time::Duration;
+
+use allmend_device::{Disk, Preempt};
+use allmend_env::{Bug, failpoint, now, planted, random, reached, sleep};
+use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
+use allmend_format::view::State;
+use allmend_format::{NodeId, Slot, Superblock};
+use futures::future::try_join_all;
+
+use crate::liveness::registrant::{Registrant, our_keys};
+use crate::sectors::slots::{self, Reading};
+use crate::{Error, Result, Timing};
+
+/// How soon a fencer that came second looks again for the first one's record. Each pause doubles the last.
+const RECORD_POLL: Duration = Duration::from_millis(10);
+/// How long it waits for that record before it fences the victim itself.
+const RECORD_PATIENCE: Duration = Duration::from_secs(1);
+
+/// Proof that an incarnation will never write again. No journal is replayed without one.
+#[derive(Clone, Debug)]
+pub struct Fenced {
+    node: NodeId,
+    key: ReservationKey,
+}
+
+impl Fenced {
+    /// The incarnation that was fenced.
+    pub fn node(&self) -> NodeId {
+        self.node
+    }
+
+    pub(crate) fn key(&self) -> ReservationKey {
+        self.key
+    }
+
+    /// A proof that proves nothing, for a test that has stopped `node` by other means.
+    #[cfg(feature = "testing")]
+    pub fn for_testing(node: NodeId) -> Self {
+        Self { node, key: ReservationKey(0) }
+    }
+}
+
+/// Fences `node` and records that in its slot. `None` if the incarnation is already over.
+pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced>> {
+    let sole = Fencers::One(random());
+    let note = |tenant: &mut Tenant| {
+        if !tenant.fenced && tenant.fencers == Fencers::None {
+            tenant.fencers = sole;
+        }
+    };
+    let Some(mut tenant) = edit_tenant(me, node, note).await? else { return Ok(None) };
+    let key = tenant.key;
+    if !tenant.fenced && tenant.fencers != sole {
+        reached("another fencer was first");
+        let is_recorded = await_record(me, node, RECORD_PATIENCE).await?;
+        if !is_recorded && !is_listed(&me.disk, key).await? {
+            reached("a fence was never recorded");
+            me.check_reservation().await?;
+            tokio::select! {
+                biased;
+                drained = me.disk.drain() => drained?,
+                recorded = await_record(me, node, Duration::MAX) => recorded.map(drop)?,
+            }
+            let tenant = edit_tenant(me, node, |tenant| tenant.fenced = true).await?;
+            return Ok(tenant.map(|_| Fenced { node, key }));
+        }
+        let contest = |tenant: &mut Tenant| {
+            if !tenant.fenced {
+                reached("a fence was never recorded");
+                tenant.fencers = Fencers::Several;
+            }
+        };
+        let Some(contested) = edit_tenant(me, node, contest).await? else { return Ok(None) };
+        tenant = contested;
+    }
+    if !tenant.fenced {
+        // The victim's next login finds the note. Its names are listed only while its key is, so after the
+        // preemption no other fencer could do this in our place.
+        if !planted(Bug::NoFencing) {
+            me.disk.end_sessions(key.0).await?;
+        }
+        let is_suspect = me.disk.may_hide_a_write(key.0).await?;
+        let is_proved = shut_out(&me.disk, key).await?;
+        if is_proved && is_suspect {
+            reached("a fenced node's key may have been given back");
+            me.disk.drain_unless_refused().await?;
+        }
+        // Without it, the victim can write with no key.
+        me.check_reservation().await?;
+        me.count(|stats| stats.fences += u64::from(is_proved));
+        failpoint("cluster.fence.before_record").await;
+        let record = |tenant: &mut Tenant| tenant.fenced |= is_proved && tenant.fencers == sole;
+        if edit_tenant(me, node, record).await?.is_some_and(|tenant| !tenant.fenced) {
+            reached("a fence was proved by a reset");
+            me.disk.drain().await?;
+            edit_tenant(me, node, |tenant| tenant.fenced = true).await?;
+        }
+    }
+    Ok(Some(Fenced { node, key }))
+}
+
+/// Changes what the slot says of `node`, and gives what is then durable. `None` if the incarnation is over.
+async fn edit_tenant(me: &Registrant, node: NodeId, change: impl Fn(&mut Tenant)) -> Result<Option<Tenant>> {
+    let change = |control: &mut Control| match &mut control.tenant {
+        Some(tenant) if control.generation == node.generation => change(tenant),
+        _ => {}
+    };
+    Ok(me.edit_control(node.slot, change).await?.tenant_if(node).cloned())
+}
+
+/// Gives the first fencer of `node` this much `time` to finish, and says whether it has.
+async fn await_record(me: &Registrant, node: NodeId, time: Duration) -> Result<bool> {
+    let (began, mut pause) = (now(), RECORD_POLL);
+    while me.control(node.slot, Reading::Hint).await?.tenant_if(node).is_some_and(|tenant| !tenant.fenced) {
+        if began.elapsed() >= time {
+            return Ok(false);
+        }
+        sleep(pause).await;
+        pause = (pause * 2).min(RECORD_PATIENCE);
+    }
+    Ok(true)
+}
+
+/// Whether any path has `key`. It fails if this node has been fenced itself.
+async fn is_listed(disk: &Disk, key: ReservationKey) -> Result<bool> {
+    let keys = disk.read_keys().await?;
+    if !disk.registered_key().is_some_and(|own| keys.contains(&own)) {
+        reached("a fencer found itself fenced");
+        return Err(allmend_device::Error::Fenced.into());
+    }
+    Ok(keys.contains(&key.0))
+}
+
+/// Removes `key` from all its paths. True if the disk's answers show that its writes have ended.
+async fn shut_out(disk: &Disk, key: ReservationKey) -> Result<bool> {
+    if planted(Bug::NoFencing) || disk.preempt_and_abort(key.0).await? == Preempt::Done {
+        return Ok(true);
+    }
+    while is_listed(disk, key).await? {
+        sleep(RECORD_POLL).await;
+        let _ = disk.preempt_and_abort(key.0).await?;
+    }
+    Ok(false)
+}
+
+/// Returns once no write can land any more under `key`, whose owner has no slot.
+pub(crate) async fn fence_key(disk: &Disk, key: ReservationKey) -> Result<()> {
+    shut_out(disk, key).await?;
+    Ok(disk.drain().await?)
+}
+
+/// The same, for all of Allmend's keys but the `spared`.
+pub(crate) async fn fence_all_but(disk: &Disk, spared: &[ReservationKey]) -> Result<()> {
+    let mut keys = our_keys(disk).await?;
+    keys.retain(|key| !spared.contains(key));
+    fence_keys(disk, &keys).await
+}
+
+/// The same, for these `keys`.
+pub(crate) async fn fence_keys(disk: &Disk, keys: &[ReservationKey]) -> Result<()> {
+    let were_proved = try_join_all(keys.iter().map(|key| shut_out(disk, *key))).await?;
+    if !were_proved.is_empty() {
+        disk.drain().await?;
+    }
+    Ok(())
+}
+
+/// Fences a node on an administrator's order, alive or not, and gives its incarnation and name.
+///
+/// `target` is a node's name, a slot's number, or an incarnation such as `3.7`. The members then
+/// recover it at once; if there are none, the next mount does.
+pub async fn fence_by_order(disk: &Disk, superblock: &Superblock, target: &str) -> Result<(NodeId, String)> {
+    let (node, name) = find(slots::read_all(disk, superblock, Duration::ZERO).await?, target)?;
+    let me = Registrant::register(disk, superblock, "administrator", Timing::default()).await?;
+    let order = async {
+        fence(&me, node).await?;
+        me.views.refresh().await?;
+        me.views.edit(|roster| roster.shift(node, &State::EVICTABLE, State::Evicted)).await
+    };
+    let outcome = me.unless_stopped(order).await;
+    me.unregister().await?;
+    outcome??;
+    Ok((node, name))
+}
+
+/// The one tenant that `target` names.
+fn find(controls: Vec<(Slot, Option<Control>)>, target: &str) -> Result<(NodeId, String)> {
+    let tenants = controls.into_iter().filter_map(|(slot, control)| {
+        let control = control.filter(|control| control.tenant.is_some())?;
+        Some((control.node_in(slot), control.name))
+    });
+    let mut found: Vec<_> = tenants
+        .filter(|(node, name)| {
+            [name, &node.slot.to_string(), &node.to_string()].iter().any(|it| *it == target)
+        })
+        .collect();
+    match found.len() {
+        0 => Err(Error::NoSuchNode(format!("no node is called `{target}`"))),
+        1 => Ok(found.remove(0)),
+        count => Err(Error::NoSuchNode(format!(
+            "`{target}` fits {count} nodes, so give one as slot.generation, such as {}",
+            found[0].0
+        ))),
+    }
+}

@@ -1,0 +1,5 @@
+//! Reading and writing the coordinating sectors, on a disk that fails some of them.
+
+pub(crate) mod read_errors;
+pub(crate) mod remap;
+pub(crate) mod slots;

@@ -1,0 +1,273 @@
+//! Reading and writing around sectors that the disk will not write.
+//!
+//! A write that fails there goes to spare sectors instead, and a table on the disk sends every later read
+//! and write after it. So a bad sector fails no call and stops no node, whether it lies under a file's data,
+//! an inode or a journal. The sectors that nodes coordinate through are not covered, nor is the superblock.
+//!
+//! A bad sector may still read, with its old contents, so nobody may go by an old table. Three rules see to that:
+//!
+//! 1. A spare has its contents before the table names it.
+//! 2. The view changes after the table does, and before the write returns. If the writer dies first, or was
+//!    replaying a journal, the end of that recovery changes the view.
+//! 3. A node reads the table again whenever its view has changed. No message overtakes a view, so the node has
+//!    the new table before it has the lock on what was written.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use allmend_device::{Disk, Error, Result, Swap};
+use allmend_env::{failpoint, reached};
+use allmend_format::remap::{Remap, RemapTable};
+use allmend_format::{InSector, SECTOR_BYTES, Sector, Superblock, VolumeId};
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use tokio::sync::Mutex;
+
+use crate::sectors::read_errors::MEMBER_PATIENCE;
+use crate::{Cluster, READ_PATIENCE, read_around_errors, read_steadily};
+
+const SECTOR: u64 = SECTOR_BYTES as u64;
+
+/// How many spares are tried for one run of bad sectors.
+const SPARE_ATTEMPTS: usize = 3;
+
+/// A volume's disk, with its bad sectors replaced. Clones share their copy of the table.
+#[derive(Clone)]
+pub struct RemappedDisk {
+    disk: Disk,
+    shared: Rc<Shared>,
+}
+
+struct Shared {
+    volume: VolumeId,
+    table_offset: u64,
+    spares_offset: u64,
+    /// `None` for a replay or `fsck`, whose sectors nobody else is using.
+    cluster: Option<Cluster>,
+    table: RefCell<RemapTable>,
+    /// The view that this node had before it read `table`.
+    read_in_view: Cell<Option<u64>>,
+    /// Held while the table is read or changed, so that a slow read cannot bring an old one back.
+    turn: Mutex<()>,
+    /// Each command that is unanswered holds a clone.
+    unanswered: Rc<()>,
+}
+
+impl RemappedDisk {
+    /// For a member of `cluster`.
+    pub fn of_member(disk: &Disk, superblock: &Superblock, cluster: &Cluster) -> Self {
+        Self::new(disk, superblock, Some(cluster.clone()))
+    }
+
+    /// For a replay, or for whoever has the volume to itself. It reads the table once, at its first use.
+    pub fn private(disk: &Disk, superblock: &Superblock) -> Self {
+        Self::new(disk, superblock, None)
+    }
+
+    fn new(disk: &Disk, superblock: &Superblock, cluster: Option<Cluster>) -> Self {
+        let shared = Shared {
+            volume: superblock.volume,
+            table_offset: superblock.remap_table_offset(),
+            spares_offset: superblock.spare_area().start,
+            cluster,
+            table: RefCell::default(),
+            read_in_view: Cell::new(None),
+            turn: Mutex::new(()),
+            unanswered: Rc::new(()),
+        };
+        Self { disk: disk.clone(), shared: Rc::new(shared) }
+    }
+
+    /// The disk underneath, for all but reading, writing and unmapping.
+    pub fn raw(&self) -> &Disk {
+        &self.disk
+    }
+
+    /// See [`Disk::urgent`].
+    #[must_use]
+    pub fn urgent(&self) -> Self {
+        Self { disk: self.disk.urgent(), shared: self.shared.clone() }
+    }
+
+    /// Whether the disk owes an answer to a command that went through this or a clone.
+    pub fn is_awaited(&self) -> bool {
+        Rc::strong_count(&self.shared.unanswered) > 1
+    }
+
+    /// See [`Disk::unmap`]. A spare is never unmapped.
+    pub async fn unmap(&self, offset: u64, len: u64) -> Result<()> {
+        let _unanswered = self.shared.unanswered.clone();
+        self.disk.unmap(offset, len).await
+    }
+
+    /// Writes bytes that nobody will read, so that a thin disk maps their place. A bad sector is not worth a spare.
+    pub async fn map(&self, offset: u64, filler: Bytes) -> Result<()> {
+        let _unanswered = self.shared.unanswered.clone();
+        match self.disk.write(offset, filler).await {
+            Err(Error::Medium(_)) => Ok(()),
+            written => written,
+        }
+    }
+
+    /// See [`Disk::read`].
+    pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
+        let _unanswered = self.shared.unanswered.clone();
+        let Some(pieces) = self.locate(offset, len).await? else { return self.disk.read(offset, len).await };
+        let reads =
+            pieces.iter().map(|piece| self.disk.read(piece.start, (piece.end - piece.start) as usize));
+        Ok(try_join_all(reads).await?.concat().into())
+    }
+
+    /// See [`Disk::write`]. It fails for a bad sector only if no spare can be had.
+    pub async fn write(&self, offset: u64, mut data: Bytes) -> Result<()> {
+        let _unanswered = self.shared.unanswered.clone();
+        let Some(pieces) = self.locate(offset, data.len()).await? else {
+            return self.write_piece(offset, data).await;
+        };
+        let write = |piece: Range<u64>| {
+            self.write_piece(piece.start, data.split_to((piece.end - piece.start) as usize))
+        };
+        join_all(pieces.into_iter().map(write)).await.into_iter().collect()
+    }
+
+    /// Writes a place that could not be read. Spares replace the sectors that cannot be read even afterwards, as far
+    /// as there are spares.
+    pub async fn write_readably(&self, offset: u64, data: Bytes) -> Result<()> {
+        self.write(offset, data.clone()).await?;
+        let read = async |offset, len| self.read(offset, len).await;
+        for bad in read_around_errors(&read, offset, data.len(), Default::default()).await?.unreadable {
+            let place = self.locate(bad, SECTOR_BYTES).await?.map_or(bad, |pieces| pieces[0].start);
+            let skip = (bad - offset) as usize;
+            self.replace(place / SECTOR, data.slice(skip..skip + SECTOR_BYTES)).await?;
+        }
+        Ok(())
+    }
+
+    /// Where the `len` bytes at `offset` lie. `None` if they are in their own place.
+    async fn locate(&self, offset: u64, len: usize) -> Result<Option<Vec<Range<u64>>>> {
+        let view = self.shared.cluster.as_ref().map_or(0, |cluster| cluster.view().number);
+        if self.shared.read_in_view.get() < Some(view) {
+            Box::pin(self.catch_up(view)).await?;
+        }
+        let table = self.shared.table.borrow();
+        if table.entries.is_empty() {
+            return Ok(None);
+        }
+        let bytes = offset..offset + len as u64;
+        Ok(Some(table.locate(bytes.clone(), self.shared.spares_offset)).filter(|pieces| *pieces != [bytes]))
+    }
+
+    /// Gets a table that was read after this node had learnt of `view`.
+    async fn catch_up(&self, view: u64) -> Result<()> {
+        let _turn = self.shared.turn.lock().await;
+        if self.shared.read_in_view.get() < Some(view) {
+            let (table, _) = self.read_table().await?;
+            self.shared.table.replace(table);
+            self.shared.read_in_view.set(Some(view));
+        }
+        Ok(())
+    }
+
+    /// It fails with no [`Error::Medium`], which a caller would take for the loss of the block that it asked for.
+    async fn read_table(&self) -> Result<(RemapTable, Sector)> {
+        let Shared { volume, table_offset, ref cluster, .. } = *self.shared;
+        // Every read and write waits for this one.
+        let read = async |offset, len| self.disk.urgent().read(offset, len).await;
+        let patience = if cluster.is_some() { MEMBER_PATIENCE } else { READ_PATIENCE };
+        let once = async || read_around_errors(&read, table_offset, SECTOR_BYTES, patience).await;
+        let decode = |bytes: &[u8]| RemapTable::read(&bytes.as_chunks().0[0], volume);
+        let Some(read) = read_steadily(once, |bytes| decode(bytes).is_some()).await? else {
+            return Err(Error::Protocol("the table of bad sectors reads differently every time".into()));
+        };
+        let problem = match decode(&read.bytes) {
+            _ if !read.unreadable.is_empty() => format!("is unreadable, at sector {}", table_offset / SECTOR),
+            Some(table) => return Ok((table, read.bytes.as_chunks().0[0])),
+            None => "is damaged".to_owned(),
+        };
+        Err(Error::Invalid(format!(
+            "the table of bad sectors {problem}; unmount everywhere and run `allmend fsck --repair`"
+        )))
+    }
+
+    async fn write_piece(&self, offset: u64, data: Bytes) -> Result<()> {
+        match self.disk.write(offset, data.clone()).await {
+            Err(refusal @ Error::Medium(_)) => Box::pin(self.write_around(offset, data, refusal)).await,
+            written => written,
+        }
+    }
+
+    /// Writes `data` sector by sector, and moves those that fail to spares.
+    async fn write_around(&self, offset: u64, data: Bytes, refusal: Error) -> Result<()> {
+        let part =
+            |first: usize, count: usize| data.slice(first * SECTOR_BYTES..(first + count) * SECTOR_BYTES);
+        let write = |index| self.disk.write(offset + index as u64 * SECTOR, part(index, 1));
+        let mut bad = Vec::new();
+        for (index, written) in (0..).zip(join_all((0..data.len() / SECTOR_BYTES).map(write)).await) {
+            match written {
+                Err(Error::Medium(_)) => bad.push(index),
+                written => written?,
+            }
+        }
+        for run in bad.chunk_by(|left, right| left + 1 == *right) {
+            let first = offset / SECTOR + run[0] as u64;
+            if !self.replace(first, part(run[0], run.len())).await? {
+                tracing::error!("the disk cannot write sector {first}, and no spare can take its place");
+                return Err(refusal);
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes `data` to spares that stand for the sectors from `bad` on. False if none can be had.
+    async fn replace(&self, bad: u64, data: Bytes) -> Result<bool> {
+        let sectors = data.len() as u64 / SECTOR;
+        for _ in 0..SPARE_ATTEMPTS {
+            // A change that only seemed to miscompare is made twice, which wastes spares and does no harm.
+            let Some(taken) = self.edit(|table| table.spares_taken += sectors).await? else { break };
+            let remap = Remap { bad, sectors, spare: taken.spares_taken - sectors };
+            let place = self.shared.spares_offset + remap.spare * SECTOR;
+            match self.disk.write(place, data.clone()).await {
+                Err(Error::Medium(_)) => continue,
+                written => written?,
+            }
+            failpoint("cluster.remap.before_entry").await;
+            let is_listed = |it: &Remap| (it.spare..it.spare + it.sectors).contains(&remap.spare);
+            let list = |table: &mut RemapTable| {
+                if !table.entries.iter().any(is_listed) {
+                    table.push(remap);
+                }
+            };
+            let Some(RemapTable { spares_taken, .. }) = self.edit(list).await? else { break };
+            failpoint("cluster.remap.before_view").await;
+            if let Some(cluster) = &self.shared.cluster {
+                cluster.advance_view().await.map_err(|_| Error::Fenced)?;
+            }
+            reached("a bad sector was replaced");
+            tracing::error!(
+                "the disk cannot write {sectors} sectors from {bad} on, and spares now take their place \
+                 ({spares_taken} are used); see to the disk"
+            );
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    /// Applies `change` to the table on the disk, as often as it takes. `None` if the result does not fit.
+    async fn edit(&self, change: impl Fn(&mut RemapTable)) -> Result<Option<RemapTable>> {
+        let _turn = self.shared.turn.lock().await;
+        loop {
+            let (mut table, old) = self.read_table().await?;
+            change(&mut table);
+            if !table.is_sound() {
+                return Ok(None);
+            }
+            // Even if nothing changes, this makes what was read durable.
+            let new = table.encode(self.shared.volume, 0);
+            if self.disk.compare_and_write(self.shared.table_offset, &old, &new).await? == Swap::Done {
+                self.shared.table.replace(table.clone());
+                return Ok(Some(table));
+            }
+        }
+    }
+}

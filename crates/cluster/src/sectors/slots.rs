@@ -1,0 +1,168 @@
+//! Reading and changing control sectors.
+//!
+//! What can be read is not yet durable: a disk that loses its cache may take it back. So whatever
+//! is acted on is read and then flushed, both in one session.
+
+use std::time::Duration;
+
+use allmend_device::{Disk, Swap};
+use allmend_env::{reached, sleep};
+use allmend_format::slot::Control;
+use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
+use futures::future::try_join_all;
+
+use crate::liveness::registrant::Registrant;
+use crate::{Error, READ_PATIENCE, Result, Stretch, read_sectors};
+
+/// A read that overlaps a write may see a mix of both. A sector that fails to decode this often is damaged.
+const READ_ATTEMPTS: u64 = 12;
+
+/// What a read is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reading {
+    /// It will be acted on.
+    Durable,
+    /// It is shown to a person, or checked again before anything depends on it.
+    Hint,
+}
+
+/// Reads the sectors at `offsets` until `decode` accepts them. `None` if it never does. One that the disk fails is
+/// tried for `patience`.
+pub(crate) async fn read_decoded<T>(
+    disk: &Disk,
+    offsets: &[u64],
+    how: Reading,
+    patience: Duration,
+    decode: impl Fn(&[Sector]) -> Option<T>,
+) -> Result<Option<T>> {
+    let mut failures = 0;
+    while failures < READ_ATTEMPTS {
+        let session = disk.session();
+        let Stretch { bytes, unreadable } = read_sectors(disk, offsets, patience).await?;
+        if let Some(offset) = unreadable.first() {
+            return Err(Error::Unreadable(offset / SECTOR_BYTES as u64));
+        }
+        let Some(value) = decode(bytes.as_chunks().0) else {
+            reached("a read of a coordinating sector overlapped a write");
+            sleep(Duration::from_millis(failures * failures)).await;
+            failures += 1;
+            continue;
+        };
+        if how == Reading::Durable {
+            disk.flush().await?;
+            if disk.session() != session {
+                reached("the disk restarted between a read and its flush");
+                continue;
+            }
+        }
+        return Ok(Some(value));
+    }
+    Ok(None)
+}
+
+/// Every slot's control sector, as a hint. `None` for one that is damaged, or unreadable for `patience`: such a slot
+/// is not known to be free.
+pub(crate) async fn read_all(
+    disk: &Disk,
+    superblock: &Superblock,
+    patience: Duration,
+) -> Result<Vec<(Slot, Option<Control>)>> {
+    let offsets = Vec::from_iter(superblock.possible_slots().map(|slot| superblock.control_offset(slot)));
+    let table = read_sectors(disk, &offsets, patience).await?.bytes;
+    // Sectors are read again side by side: it takes half a second to give up on one, and all may be
+    // damaged.
+    let decode =
+        async |(slot, sector): (Slot, &Sector)| match Control::decode(sector, superblock.volume, slot.0) {
+            None => match read_one(disk, superblock, slot, Reading::Hint, Duration::ZERO).await {
+                Err(Error::Unreadable(_)) => Ok((slot, None)),
+                control => Ok((slot, control?)),
+            },
+            control => Ok((slot, control)),
+        };
+    try_join_all(superblock.possible_slots().zip(table.as_chunks().0).map(decode)).await
+}
+
+/// The control sectors that one read shows whole, once they are durable.
+pub(crate) async fn read_durably(disk: &Disk, superblock: &Superblock) -> Result<Vec<(Slot, Control)>> {
+    let decode = |sectors: &[Sector]| {
+        let one =
+            |(slot, sector): (Slot, _)| Some((slot, Control::decode(sector, superblock.volume, slot.0)?));
+        Some(superblock.possible_slots().zip(sectors).filter_map(one).collect())
+    };
+    let offsets =
+        Vec::from_iter((0..superblock.open_slots).map(|slot| superblock.control_offset(Slot(slot))));
+    match read_decoded(disk, &offsets, Reading::Durable, Duration::ZERO, decode).await {
+        Err(Error::Unreadable(_)) => Ok(Vec::new()),
+        controls => Ok(controls?.unwrap_or_default()),
+    }
+}
+
+/// The slots whose control sectors are damaged or unreadable. It only reads, and the volume may be mounted.
+pub async fn damaged_slots(disk: &Disk, superblock: &Superblock) -> Result<Vec<Slot>> {
+    let controls = read_all(disk, superblock, READ_PATIENCE).await?;
+    Ok(controls.into_iter().filter(|(_, control)| control.is_none()).map(|(slot, _)| slot).collect())
+}
+
+async fn read_one(
+    disk: &Disk,
+    superblock: &Superblock,
+    slot: Slot,
+    how: Reading,
+    patience: Duration,
+) -> Result<Option<Control>> {
+    let decode = |sectors: &[Sector]| Control::decode(&sectors[0], superblock.volume, slot.0);
+    read_decoded(disk, &[superblock.control_offset(slot)], how, patience, decode).await
+}
+
+impl Registrant {
+    /// The control sector of `slot`.
+    pub async fn control(&self, slot: Slot, how: Reading) -> Result<Control> {
+        read_one(&self.disk, &self.superblock, slot, how, self.views.patience.get())
+            .await?
+            .ok_or(Error::DamagedControl(slot))
+    }
+
+    /// The control sectors that are sound and can be read just now, as a hint.
+    pub async fn controls(&self) -> Result<Vec<(Slot, Control)>> {
+        let all = read_all(&self.disk, &self.superblock, Duration::ZERO).await?;
+        Ok(all.into_iter().filter_map(|(slot, control)| Some((slot, control?))).collect())
+    }
+
+    /// Every control sector, for a caller that must overlook no tenant.
+    pub async fn all_controls(&self) -> Result<Vec<(Slot, Control)>> {
+        let all = read_all(&self.disk, &self.superblock, self.views.patience.get()).await?.into_iter();
+        all.map(|(slot, control)| Ok((slot, control.ok_or(Error::DamagedControl(slot))?))).collect()
+    }
+
+    /// Like [`Self::controls`], but fails if one of them contradicts the view. A write to one of the two
+    /// has then been lost.
+    pub async fn agreed_controls(&self) -> Result<Vec<(Slot, Control)>> {
+        let roster = self.views.roster();
+        let controls = self.controls().await?;
+        match controls.iter().find(|(slot, control)| roster.entries[usize::from(slot.0)].contradicts(control))
+        {
+            Some((slot, _)) => Err(Error::DamagedControl(*slot)),
+            None => Ok(controls),
+        }
+    }
+
+    /// Applies `change` to a control sector in one atomic step, and returns what is then durable.
+    ///
+    /// `change` must do nothing to a sector that already has its effect: that is how a write which
+    /// landed but seemed to miscompare is recognised.
+    pub async fn edit_control(&self, slot: Slot, change: impl Fn(&mut Control)) -> Result<Control> {
+        loop {
+            let before = self.control(slot, Reading::Durable).await?;
+            let mut after = before.clone();
+            change(&mut after);
+            if after == before {
+                return Ok(after);
+            }
+            let [old, new] = [&before, &after].map(|control| control.encode(self.superblock.volume, slot.0));
+            match self.disk.compare_and_write(self.superblock.control_offset(slot), &old, &new).await? {
+                Swap::Done => return Ok(after),
+                Swap::Miscompare => reached("a change to a control sector lost a race"),
+            }
+        }
+    }
+}

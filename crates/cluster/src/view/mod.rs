@@ -1,0 +1,84 @@
+//! The view as the layers above see it: a numbered list of members.
+//!
+//! All nodes see the same list under the same number, and numbers only rise, though a node may
+//! skip some. A node is in the view before it does anything, and stays until its journal is
+//! replayed and its lease is out, or until it has left.
+
+pub(crate) mod store;
+
+use allmend_format::NodeId;
+use allmend_format::view::{Roster, State};
+use serde::Serialize;
+
+/// The members at one point in the agreed sequence.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct View {
+    /// Its place in the sequence. Two views in a row may list the same members.
+    pub number: u64,
+    /// Sorted by node. No two share a slot.
+    pub members: Vec<Member>,
+}
+
+/// One node of a view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Member {
+    /// Which incarnation it is.
+    pub node: NodeId,
+    /// What can be expected of it.
+    pub standing: Standing,
+}
+
+/// What can be expected of a member.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    /// It works, and may keep locks for others.
+    Active,
+    /// It may be dead. It still holds its locks, keeps none for others, and may yet come back.
+    Suspect,
+    /// It is a suspect whose lease is out, so its shared locks block nobody. It is not fenced and may come back,
+    /// so all else that it holds stands.
+    Void,
+    /// It is handing over its work, and keeps no locks for others.
+    Leaving,
+    /// It is fenced and its lease is out, so its shared locks and pins are void. Its journal has
+    /// yet to be replayed.
+    Expired,
+}
+
+impl Standing {
+    /// Whether the member is suspected or dead.
+    pub fn is_silent(self) -> bool {
+        matches!(self, Self::Suspect | Self::Void | Self::Expired)
+    }
+}
+
+impl View {
+    /// How `node` stands, if it is a member.
+    pub fn standing(&self, node: NodeId) -> Option<Standing> {
+        let index = self.members.binary_search_by_key(&node, |member| member.node).ok()?;
+        Some(self.members[index].standing)
+    }
+
+    /// The members in good standing.
+    pub fn active(&self) -> impl Iterator<Item = NodeId> {
+        self.members.iter().filter(|member| member.standing == Standing::Active).map(|member| member.node)
+    }
+}
+
+impl From<&Roster> for View {
+    fn from(roster: &Roster) -> Self {
+        let member = |(node, state)| {
+            let standing = match state {
+                State::Absent => return None,
+                State::Active => Standing::Active,
+                State::Leaving => Standing::Leaving,
+                State::Suspect | State::Evicted => Standing::Suspect,
+                State::Void => Standing::Void,
+                State::Expired => Standing::Expired,
+            };
+            Some(Member { node, standing })
+        };
+        Self { number: roster.head.number, members: roster.members().filter_map(member).collect() }
+    }
+}
