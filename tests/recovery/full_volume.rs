@@ -98,17 +98,17 @@ fn frames(life: &Life) -> impl Iterator<Item = (String, u64)> {
 #[test]
 fn the_starving_wait_for_the_space_of_the_dead() {
     let famine = Famine::new();
-    let call_ins = || famine.survivors.iter().map(|life| life.counter("/fs/call_ins")).sum::<u64>();
+    let reclaims = || famine.survivors.iter().map(|life| life.counter("/fs/call_ins")).sum::<u64>();
     // The directories that the writers need must not be among what the dead held.
     famine
         .survivors
         .iter()
         .for_each(|life| _ = fs::metadata(life.path(format!("frames{}", life.index))).unwrap());
-    let (before, trap) = (call_ins(), Trap::set(&famine.survivors, "cluster.recover.before_replay hold"));
+    let (before, trap) = (reclaims(), Trap::set(&famine.survivors, "cluster.recover.before_replay hold"));
     crash(&famine.victims);
     let writers = famine.start_writers();
     wait_until("both replays to be held", || trap.catches() >= 2);
-    wait_until("the survivors to starve", || call_ins() > before);
+    wait_until("the survivors to starve", || reclaims() > before);
     assert!(!writers.iter().all(Call::has_ended));
     trap.release();
     famine.finish(writers);

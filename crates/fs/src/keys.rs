@@ -21,7 +21,7 @@ pub enum Lock {
     File(FileId),
     /// A slot's ledger. A mounted node holds its own throughout.
     Ledger(Slot),
-    /// The turn to lead a round that calls in every node's spare space (see `space::call_in`).
+    /// The turn to lead a round that calls in every node's spare space (see `space::reclaim`).
     Shortage,
     /// A group's header and bitmaps.
     Group(GroupId),

@@ -179,7 +179,7 @@ impl Fs {
         let guard = self.take_lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));
         self.open_ledger().await?;
-        self.serve_call_ins();
+        self.serve_reclaims();
         if self.disk.raw().capabilities().await.map_or(true, |it| it.unmap) {
             let tasks = [
                 env::spawn(self.clone().share_reserves()),
@@ -191,7 +191,7 @@ impl Fs {
             env::spawn(self.clone().tend_pool()),
             env::spawn(self.clone().tend_quarantine()),
             env::spawn(self.clone().feed_waiters()),
-            env::spawn(self.clone().lead_call_ins()),
+            env::spawn(self.clone().lead_reclaims()),
             env::spawn(self.clone().sweep_orphans()),
             env::spawn(self.clone().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),

@@ -14,7 +14,7 @@ use serde::de::DeserializeOwned;
 use crate::Fs;
 
 /// Free what you can. What space have you, and what do you want?
-pub const CALL_IN: Channel = Channel(16);
+pub const RECLAIM: Channel = Channel(16);
 
 /// How much have you used?
 pub const TOTALS: Channel = Channel(17);
@@ -65,7 +65,7 @@ pub const MOVING: Channel = Channel(53);
 pub const SHRUNK: Channel = Channel(56);
 
 /// This file has another owner or group.
-pub const GIVEN_AWAY: Channel = Channel(62);
+pub const CHOWN_NOTICE: Channel = Channel(62);
 
 /// How was this file when it was freed?
 pub const FREED: Channel = Channel(54);

@@ -301,7 +301,7 @@ impl Fs {
         let inode = match edit.locked {
             Some(locked) => {
                 changes.push(Change::Write(root.clone()));
-                locked.tenure.record(&edit.entry_keys, root.version(), lsn);
+                locked.ownership.record(&edit.entry_keys, root.version(), lsn);
                 locked.set_block(root);
                 if edit.precedes_data {
                     locked.shortened.set(Some(lsn));

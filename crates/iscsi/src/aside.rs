@@ -1,4 +1,4 @@
-//! A session for one errand, beside the node's own. It has one path, no key, and nothing else to carry.
+//! A session for one pending request, beside the node's own. It has one path, no key, and nothing else to carry.
 
 use std::rc::Rc;
 use std::time::Duration;

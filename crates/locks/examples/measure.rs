@@ -25,19 +25,24 @@ const PHASE: Duration = Duration::from_secs(4);
 struct Nobody;
 
 impl Holder for Nobody {
-    fn surrender(self: Rc<Self>, _: Key, _: Mode, _: Option<Mode>) -> LocalBoxFuture<'static, Option<Bytes>> {
+    fn downconvert(
+        self: Rc<Self>,
+        _: Key,
+        _: Mode,
+        _: Option<Mode>,
+    ) -> LocalBoxFuture<'static, Option<Bytes>> {
         Box::pin(async { None })
     }
 }
 
-type Errand = Box<dyn FnOnce(Cluster, Locks) + Send>;
+type PendingRequest = Box<dyn FnOnce(Cluster, Locks) + Send>;
 
 /// A node's thread, which ends when this is dropped.
-struct Node(mpsc::UnboundedSender<Errand>);
+struct Node(mpsc::UnboundedSender<PendingRequest>);
 
 impl Node {
     fn mount(url: Url, superblock: Superblock, cached_max: usize) -> Self {
-        let (sender, mut errands) = mpsc::unbounded_channel::<Errand>();
+        let (sender, mut pending_requests) = mpsc::unbounded_channel::<PendingRequest>();
         std::thread::spawn(move || {
             block_on(async {
                 let disk = allmend_iscsi::connect(&url, Options::default()).await.unwrap();
@@ -45,8 +50,8 @@ impl Node {
                 let cluster = Cluster::join(disk, superblock, Default::default(), replay).await.unwrap();
                 let holder: Rc<dyn Holder> = Rc::new(Nobody);
                 let locks = Locks::start(cluster.clone(), Config { cached_max }, Rc::downgrade(&holder));
-                while let Some(errand) = errands.recv().await {
-                    errand(cluster.clone(), locks.clone());
+                while let Some(pending_request) = pending_requests.recv().await {
+                    pending_request(cluster.clone(), locks.clone());
                 }
             });
         });
@@ -58,8 +63,9 @@ impl Node {
         work: impl AsyncFnOnce(Cluster, Locks) -> T + Send + 'static,
     ) -> LocalBoxFuture<'static, T> {
         let (sender, result) = oneshot::channel();
-        let errand = |cluster, locks| drop(spawn(async { drop(sender.send(work(cluster, locks).await)) }));
-        self.0.send(Box::new(errand)).unwrap();
+        let pending_request =
+            |cluster, locks| drop(spawn(async { drop(sender.send(work(cluster, locks).await)) }));
+        self.0.send(Box::new(pending_request)).unwrap();
         Box::pin(async { result.await.unwrap() })
     }
 }

@@ -87,7 +87,7 @@ pub(crate) fn work(state: &mut State) {
         }
     }
     for Job { key, .. } in state.cache.take_jobs() {
-        state.cache.surrendered(&mut state.post, key, Some("value".into()));
+        state.cache.downconverted(&mut state.post, key, Some("value".into()));
     }
     while let Some(partition) = state.keeper.begin_takeover() {
         complete_takeover(state, partition);

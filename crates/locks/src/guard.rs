@@ -50,7 +50,7 @@ impl Guard {
         self.node.with(|state| state.cache.is_void(self.key))
     }
 
-    /// Whether a silent node has lost this lock with its lease, and may not have surrendered it yet. It answers
+    /// Whether a silent node has lost this lock with its lease, and may not have downconverted it yet. It answers
     /// nothing under it, but what heeds no lease is still there.
     pub fn has_void_readers(&self) -> bool {
         self.node.with(|state| state.cache.void_reader(self.key).is_some())

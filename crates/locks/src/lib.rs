@@ -57,7 +57,7 @@ impl Default for Config {
 pub trait Holder {
     /// The lock drops from `held` to `keep`, and no guard stronger than `keep` is out or admitted.
     /// Makes all changes durable and returns a value for the next holders. Never returns if it fails.
-    fn surrender(
+    fn downconvert(
         self: Rc<Self>,
         key: Key,
         held: Mode,

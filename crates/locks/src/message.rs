@@ -145,7 +145,7 @@ pub(crate) enum Call {
     HasPin(Key),
     /// Have every member report on this partition, and send the whole table.
     Census(Partition, Epoch),
-    /// Do you still have a void lock on this key? If so, surrender it now.
+    /// Do you still have a void lock on this key? If so, downconvert it now.
     IsVoid(Key),
     /// Do you have a pin on this key? To hold its lock does not count.
     IsInUse(Key),

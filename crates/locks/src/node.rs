@@ -34,7 +34,7 @@ pub(crate) struct Node {
     pub census: Census,
     pub holder: Weak<dyn Holder>,
     state: RefCell<State>,
-    /// Rung when there is something to send, surrender or take over.
+    /// Rung when there is something to send, downconvert or take over.
     work: Bell,
     /// Rung when something waits for the next tick.
     ticks: Bell,
@@ -44,9 +44,9 @@ pub(crate) struct Node {
     pub rounds: Bell,
     /// Rung when this node's watermarks may have risen.
     pub settled: Bell,
-    /// Rung while void locks wait to be surrendered.
+    /// Rung while void locks wait to be downconverted.
     pub voids: Bell,
-    /// Rung after messages, views and surrenders.
+    /// Rung after messages, views and downconverts.
     progress: Notify,
 }
 
@@ -117,7 +117,7 @@ impl Node {
         node.run(census::collect(node.clone()));
         node.run(upkeep::downgrade_idle(node.clone()));
         node.run(upkeep::publish_watermarks(node.clone()));
-        node.run(upkeep::surrender_void(node.clone()));
+        node.run(upkeep::downconvert_void(node.clone()));
         node
     }
 
@@ -165,7 +165,7 @@ impl Node {
         }
     }
 
-    /// Waits for something that only a message, a view or a surrender can bring about.
+    /// Waits for something that only a message, a view or a downconvert can bring about.
     pub(crate) async fn until(&self, mut condition: impl FnMut(&mut State) -> bool) {
         while !self.with(&mut condition) {
             self.progress.notified().await;
@@ -212,7 +212,7 @@ impl Node {
         }
     }
 
-    /// Sends the urgent batches, and starts the surrenders and takeovers that are due.
+    /// Sends the urgent batches, and starts the downconverts and takeovers that are due.
     async fn work(self: Rc<Self>) {
         loop {
             self.work.wait(Duration::ZERO).await;
@@ -230,14 +230,14 @@ impl Node {
         }
     }
 
-    /// Has the holder surrender one lock.
+    /// Has the holder downconvert one lock.
     async fn perform(self: Rc<Self>, Job { key, held, keep }: Job) {
         // Without its holder nothing can be made durable, so the lock stays until the node has gone.
         let Some(holder) = self.holder.upgrade() else { return };
         failpoint("locks.handoff.before_surrender").await;
-        let value = holder.surrender(key, held, keep).await;
+        let value = holder.downconvert(key, held, keep).await;
         failpoint("locks.handoff.after_surrender").await;
-        self.with(|state| state.cache.surrendered(&mut state.post, key, value));
+        self.with(|state| state.cache.downconverted(&mut state.post, key, value));
         self.progress.notify_waiters();
     }
 

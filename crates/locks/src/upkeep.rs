@@ -1,6 +1,6 @@
 //! The background work that keeps small what would wait for this node, or that waits for another.
 //!
-//! It surrenders idle and void locks a few at a time, so that no call waits for a whole sweep. It publishes
+//! It downconverts idle and void locks a few at a time, so that no call waits for a whole sweep. It publishes
 //! this node's watermarks, and fetches those of silent creators.
 
 use std::rc::Rc;
@@ -14,14 +14,14 @@ use crate::cache::IDLE_ROUND;
 use crate::message;
 use crate::node::Node;
 
-/// How many surrenders are begun in one turn of the event loop.
-const SURRENDERS_AT_ONCE: usize = 32;
+/// How many downconverts are begun in one turn of the event loop.
+const DOWNCONVERTS_AT_ONCE: usize = 32;
 
 /// Gives up the exclusive locks that lie idle. Runs for as long as the node does.
 pub(crate) async fn downgrade_idle(node: Rc<Node>) {
     loop {
         node.rounds.wait(IDLE_ROUND).await;
-        for keys in node.with(|state| state.cache.next_round()).chunks(SURRENDERS_AT_ONCE) {
+        for keys in node.with(|state| state.cache.next_round()).chunks(DOWNCONVERTS_AT_ONCE) {
             let Some(holder) = node.holder.upgrade() else { return };
             for &key in keys.iter().filter(|key| node.with(|state| state.cache.is_due(**key))) {
                 let wish = holder.when_idle(key);
@@ -43,12 +43,12 @@ pub(crate) async fn publish_watermarks(node: Rc<Node>) {
     }
 }
 
-/// Surrenders the void locks that nobody asks for. Runs for as long as the node does.
-pub(crate) async fn surrender_void(node: Rc<Node>) {
+/// Downconverts the void locks that nobody asks for. Runs for as long as the node does.
+pub(crate) async fn downconvert_void(node: Rc<Node>) {
     loop {
         node.voids.wait(Duration::ZERO).await;
         yield_now().await;
-        node.with(|state| state.cache.work_off_voids(&mut state.post, SURRENDERS_AT_ONCE));
+        node.with(|state| state.cache.work_off_voids(&mut state.post, DOWNCONVERTS_AT_ONCE));
     }
 }
 

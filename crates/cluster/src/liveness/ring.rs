@@ -9,7 +9,7 @@ use allmend_format::view::{Roster, State};
 
 const WATCHERS: usize = 2;
 
-/// One member's neighbours and duties in one view.
+/// One member's neighbours and recovery tasks in one view.
 #[derive(Debug, Default)]
 pub(crate) struct Ring {
     /// The number of that view.

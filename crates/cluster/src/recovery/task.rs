@@ -23,7 +23,7 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(5);
 
 /// The recoveries that this member has taken on.
 #[derive(Default)]
-pub(crate) struct Duties {
+pub(crate) struct RecoveryTasks {
     /// The nodes that are being recovered from here.
     dead: watch::Sender<BTreeSet<NodeId>>,
     /// Set once this member is leaving, and takes on no more.
@@ -32,7 +32,7 @@ pub(crate) struct Duties {
     stuck: watch::Sender<Option<Error>>,
 }
 
-impl Duties {
+impl RecoveryTasks {
     /// Waits until a recovery has failed again and again, and says why.
     pub async fn stuck(&self) -> Error {
         let mut stuck = self.stuck.subscribe();
@@ -48,25 +48,25 @@ impl Duties {
 }
 
 /// One recovery that this member has taken on. It counts as under way until this is dropped.
-pub(crate) struct Duty {
+pub(crate) struct RecoveryTask {
     pub node: Rc<Node>,
     dead: NodeId,
 }
 
-impl Duty {
+impl RecoveryTask {
     /// Takes on the recovery of `dead`. `None` if that is already under way here, or if this member is
     /// leaving.
     pub fn take(node: &Rc<Node>, dead: NodeId) -> Option<Self> {
-        let is_new =
-            !node.duties.is_closed.get() && node.duties.dead.send_if_modified(|all| all.insert(dead));
+        let is_new = !node.recovery_tasks.is_closed.get()
+            && node.recovery_tasks.dead.send_if_modified(|all| all.insert(dead));
         is_new.then(|| Self { node: node.clone(), dead })
     }
 
     /// Tries until the dead node is recovered, here or elsewhere, or until this member leaves.
     pub async fn fulfil(self, silence: Silence) {
-        let (Node { me, replay, duties, .. }, dead) = (&*self.node, self.dead);
+        let (Node { me, replay, recovery_tasks, .. }, dead) = (&*self.node, self.dead);
         let (mut pause, mut patience) = (me.timing.beat, Patience::new(BLOCKED_AFTER));
-        while !duties.is_closed.get() {
+        while !recovery_tasks.is_closed.get() {
             match recover(me, dead, silence.clone(), replay).await {
                 Ok(Recovered::Here | Recovered::Elsewhere) => return,
                 Ok(Recovered::NotYet) => {}
@@ -82,7 +82,7 @@ impl Duty {
                         blockage::report(&self.node, Blockage::Recovery(dead));
                     }
                     if pause == RETRY_PAUSE_MAX || is_blocked {
-                        duties.stuck.send_replace(Some(error));
+                        recovery_tasks.stuck.send_replace(Some(error));
                     }
                 }
             }
@@ -90,8 +90,8 @@ impl Duty {
     }
 }
 
-impl Drop for Duty {
+impl Drop for RecoveryTask {
     fn drop(&mut self) {
-        self.node.duties.dead.send_if_modified(|all| all.remove(&self.dead));
+        self.node.recovery_tasks.dead.send_if_modified(|all| all.remove(&self.dead));
     }
 }

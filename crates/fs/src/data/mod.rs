@@ -5,7 +5,6 @@
 //! and the size. Data is cached by the kernel and not here.
 
 mod buffer;
-mod growth;
 mod handle;
 mod inline;
 mod loss;
@@ -16,6 +15,7 @@ mod read;
 mod resize;
 mod running;
 mod set_aside;
+mod size_notice;
 mod write;
 mod write_back;
 
@@ -24,11 +24,11 @@ use std::ops::Range;
 use allmend_format::BLOCK_BYTES;
 
 pub(crate) use buffer::{Buffer, Buffered};
-pub use growth::Growth;
-pub(crate) use growth::Openers;
 pub use handle::Handle;
 pub(crate) use handle::OpenFile;
 pub(crate) use prefetched::Prefetched;
+pub use size_notice::Growth;
+pub(crate) use size_notice::Openers;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 

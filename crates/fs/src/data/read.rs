@@ -9,7 +9,7 @@ use allmend_format::item::Mapping;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::growth::Growth;
+use super::size_notice::Growth;
 use super::{BLOCK, blocks_of, overlay};
 use crate::inode::Shared;
 use crate::silent::restart_if_void;

@@ -22,7 +22,7 @@ mod unnamed;
 
 pub use make::LINKS_MAX;
 pub use moves::{Place, Presence};
-pub(crate) use owner::{Consulted, KnownNames, Name, Question, Tenure};
+pub(crate) use owner::{Consulted, KnownNames, Name, Ownership, Question};
 
 /// What a node knows of directories, besides the inodes whose locks it has.
 #[derive(Default)]
@@ -33,7 +33,7 @@ pub(crate) struct Directories {
     pub accesses: owner::Accesses,
     listings: owner::Listings,
     lanes: owner::Lanes,
-    errands: owner::Errands,
+    pending_requests: owner::PendingRequests,
     shown: shown::Shown,
     moves: moves::Moves,
     pub walks: prefetch::Walks,

@@ -131,7 +131,7 @@ impl Fs {
         let key = |side: usize| Lock::File(names[side].0).key();
         let is_shared = |side: usize| {
             let is_served_here =
-                self.inodes.borrow().get(&names[side].0).is_some_and(|it| it.tenure.is_serving());
+                self.inodes.borrow().get(&names[side].0).is_some_and(|it| it.ownership.is_serving());
             let is_unknown =
                 self.moves_directory(names) && self.locks.holds(key(side)) != Some(Mode::Exclusive);
             owners[side].is_some() || is_served_here || is_unknown

@@ -260,7 +260,7 @@ impl Fs {
             // It may have been taken only to be read, as a directory that lay above.
             scope.guards.retain(|guard| guard.key() != lock.key() || guard.mode() == Mode::Exclusive);
             if !scope.has(lock) {
-                let guard = match scope.inodes.iter().any(|dir| dir.tenure.is_serving()) {
+                let guard = match scope.inodes.iter().any(|dir| dir.ownership.is_serving()) {
                     true => self.locks.lock_cached(lock.key(), Mode::Exclusive),
                     false => self.locks.try_lock(lock.key(), Mode::Exclusive).await?,
                 };

@@ -1,4 +1,4 @@
-//! When each name was last read here, for an owner to tell whether anybody can have missed a change (`owner::errand`).
+//! When each name was last read here, for an owner to tell whether anybody can have missed a change (`owner::pending_request`).
 //!
 //! Names share places in a table, so one may seem to have been read later than it was, but never earlier.
 

@@ -8,7 +8,6 @@
 //! goes back to a thin disk (`unmap`).
 
 mod adopt;
-mod call_in;
 mod extent_set;
 mod freed;
 mod groups;
@@ -18,6 +17,7 @@ mod mapped;
 mod orphan;
 mod pool;
 mod ration;
+mod reclaim;
 mod room;
 mod runs;
 mod shortage;

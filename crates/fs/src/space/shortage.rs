@@ -2,7 +2,7 @@
 //!
 //! The call has dropped all its locks by then, so whatever it waits for here cannot be waiting for it. It
 //! joins the node's waiters, and one task looks for space for them all: in the groups that are to be had at
-//! once, and then among the node's own frees. Those that are left are for `call_in` to serve or refuse.
+//! once, and then among the node's own frees. Those that are left are for `reclaim` to serve or refuse.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -87,7 +87,7 @@ impl Fs {
             }
             if is_news && waiters.searched_below(first_latecomer) {
                 env::reached("space was called in");
-                self.counters.call_ins.update(|count| count + 1);
+                self.counters.reclaims.update(|count| count + 1);
                 waiters.starving.notify_one();
             }
         }

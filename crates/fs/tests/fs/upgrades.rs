@@ -68,7 +68,7 @@ fn a_volume_with_an_unknown_compatible_feature_is_used_and_keeps_the_flag() {
 #[test]
 fn a_call_does_not_wait_for_an_older_node_whose_version_was_not_yet_known() {
     const NODES: u16 = 32;
-    const GIVEN_AWAY: Channel = Channel(62);
+    const CHOWN_NOTICE: Channel = Channel(62);
     on_volume_with_slots(1, NODES, 4 << 30, async |rig| {
         let (mut older, mut dir) = (Vec::new(), None);
         for _ in 1..NODES {
@@ -76,7 +76,7 @@ fn a_call_does_not_wait_for_an_older_node_whose_version_was_not_yet_known() {
             config.cluster.protocols.newest = Protocols::NEW_OWNERS - 1;
             let node = rig.mount_with(config).await;
             // That release keeps a call on a channel that it does not know.
-            node.run(async |fs| fs.cluster().serve(GIVEN_AWAY, |_, _| pending().boxed_local())).await;
+            node.run(async |fs| fs.cluster().serve(CHOWN_NOTICE, |_, _| pending().boxed_local())).await;
             if dir.is_none() {
                 dir = Some(node.run(async |fs| mkdir(fs, fs.root(), "shots").await).await);
             }

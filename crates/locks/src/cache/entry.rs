@@ -28,7 +28,7 @@ pub(super) struct Entry {
     pub known_to_keepers: bool,
     /// Set while the node holds it exclusively as its creator, under no grant.
     pub is_held_by_birth: bool,
-    /// Set from when it is lost with the lease until it has been surrendered.
+    /// Set from when it is lost with the lease until it has been downconverted.
     pub is_void: bool,
     /// The round in which it last had an exclusive guard, and that in which it may be found idle.
     pub written_in: u32,
@@ -116,7 +116,7 @@ pub(super) struct Asking {
     pub listed: bool,
     /// A recall that overtook the grant.
     pub recall: Option<(Epoch, Recall)>,
-    /// A grant that came in the middle of a surrender, which has to end first.
+    /// A grant that came in the middle of a downconvert, which has to end first.
     pub grant: Option<(Epoch, Grant)>,
 }
 
@@ -138,17 +138,17 @@ pub(super) enum Step {
     /// Waiting for guards above this level to be dropped.
     Draining(Level),
     /// The [`Holder`](crate::Holder) is making its changes durable, to go down to this level.
-    Surrendering(Level),
+    Downconverting(Level),
     /// In the middle of that, the holder lets callers have the lock again, at its old level.
     Lending(Level),
-    /// Waiting for the guards of those callers, before the surrender goes on.
+    /// Waiting for the guards of those callers, before the downconvert goes on.
     Reclaiming(Level),
 }
 
 impl Step {
-    /// Whether the holder has been asked to surrender, and has not finished.
+    /// Whether the holder has been asked to downconvert, and has not finished.
     pub(super) fn is_with_holder(self) -> bool {
-        matches!(self, Self::Surrendering(_) | Self::Lending(_) | Self::Reclaiming(_))
+        matches!(self, Self::Downconverting(_) | Self::Lending(_) | Self::Reclaiming(_))
     }
 }
 
@@ -179,7 +179,7 @@ impl Entry {
             Step::Deciding | Step::Draining(_) if early => self.level,
             Step::Deciding => giving.recall.keep,
             Step::Lending(_) => self.level,
-            Step::Draining(keep) | Step::Surrendering(keep) | Step::Reclaiming(keep) => keep,
+            Step::Draining(keep) | Step::Downconverting(keep) | Step::Reclaiming(keep) => keep,
         });
         !self.is_void && limit.covers(mode)
     }

@@ -11,7 +11,7 @@ use crate::key::{Key, Level};
 use crate::message::{Recall, Urge};
 use crate::post::Post;
 
-/// The most that are evicted together, so that their surrenders share disk writes.
+/// The most that are evicted together, so that their downconverts share disk writes.
 const BATCH_MAX: usize = 256;
 
 #[derive(Default)]

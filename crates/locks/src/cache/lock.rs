@@ -1,7 +1,7 @@
 //! The holder's side of the protocol, for one key.
 //!
 //! The node's level rises only by a grant for its one open ticket, and falls only after the holder has
-//! surrendered. Whenever a keeper seems to be mistaken, the answer is the same: a release that states
+//! downconverted. Whenever a keeper seems to be mistaken, the answer is the same: a release that states
 //! what the node has now.
 
 use allmend_env::reached;
@@ -170,9 +170,9 @@ impl Lock<'_> {
         }
     }
 
-    /// Lowers the level once the holder has surrendered, and tells the keeper, who passes `value` on.
-    pub(super) fn surrendered(&mut self, value: Option<Bytes>) {
-        let Some(giving @ Giving { step: Step::Surrendering(keep), .. }) = self.traffic().giving.take()
+    /// Lowers the level once the holder has downconverted, and tells the keeper, who passes `value` on.
+    pub(super) fn downconverted(&mut self, value: Option<Bytes>) {
+        let Some(giving @ Giving { step: Step::Downconverting(keep), .. }) = self.traffic().giving.take()
         else {
             unreachable!("only a surrender that began can end");
         };
@@ -218,7 +218,7 @@ impl Lock<'_> {
         }
     }
 
-    /// Raises the level by a grant that has come, unless a surrender is still under way.
+    /// Raises the level by a grant that has come, unless a downconvert is still under way.
     fn accept_grant(&mut self) {
         if self.entry.giving().is_some_and(|giving| giving.step.is_with_holder()) {
             return;
@@ -255,24 +255,24 @@ impl Lock<'_> {
             Step::Deciding => self.step_to(Step::Draining(recall.keep.max(Level::Pinned))),
             Step::Draining(keep) if self.entry.is_drained_to(keep) => {
                 let held = self.entry.level.mode().expect("only a held lock is given up");
-                self.step_to(Step::Surrendering(keep));
+                self.step_to(Step::Downconverting(keep));
                 self.books.jobs.push(Job { key: self.key, held, keep: keep.mode() });
             }
             Step::Reclaiming(keep) if self.entry.is_drained_to(keep) => {
-                self.step_to(Step::Surrendering(keep));
+                self.step_to(Step::Downconverting(keep));
                 self.books.has_reclaimed = true;
             }
-            Step::Draining(_) | Step::Surrendering(_) | Step::Lending(_) | Step::Reclaiming(_) => {
+            Step::Draining(_) | Step::Downconverting(_) | Step::Lending(_) | Step::Reclaiming(_) => {
                 return false;
             }
         }
         true
     }
 
-    /// Starts or ends a loan in the middle of a surrender.
+    /// Starts or ends a loan in the middle of a downconvert.
     pub(super) fn set_lent(&mut self, is_lent: bool) {
         match (self.entry.giving().map(|giving| giving.step), is_lent) {
-            (Some(Step::Surrendering(keep)), true) => self.step_to(Step::Lending(keep)),
+            (Some(Step::Downconverting(keep)), true) => self.step_to(Step::Lending(keep)),
             (Some(Step::Lending(keep)), false) => self.step_to(Step::Reclaiming(keep)),
             _ => unreachable!("a lock is lent only by its surrender, and once at a time"),
         }

@@ -1,7 +1,7 @@
 //! What a node does with its locks when it finds that its lease was declared void.
 //!
 //! Keepers with that view pass over its shared locks. So each is marked *void*: it admits nobody, and is
-//! surrendered before it is asked for again. Until the view trusts the node once more, it asks for nothing,
+//! downconverted before it is asked for again. Until the view trusts the node once more, it asks for nothing,
 //! and a downgrade leaves a void lock too. Whatever it sends after that brings the keeper's view along.
 //!
 //! The node that gets such a lock exclusively is told whom it has passed. These *void readers* answer no
@@ -21,7 +21,7 @@ use crate::post::Post;
 pub(super) struct Voids {
     /// How many of this node's locks are void.
     pub count: usize,
-    /// Those that nothing has started to surrender. The last go first.
+    /// Those that nothing has started to downconvert. The last go first.
     pub backlog: Vec<Key>,
     /// For the locks that are held exclusively here, the void readers that are not known to have let go.
     pub readers: FxHashMap<Key, Vec<NodeId>>,
@@ -46,7 +46,7 @@ impl Cache {
         }
         let entries = self.shards.iter().flat_map(|shard| &shard.entries);
         let shared = entries.filter(|(_, entry)| entry.level == Level::Shared);
-        // Those in use come last, to be surrendered first: the kernel may start a timeout of theirs late.
+        // Those in use come last, to be downconverted first: the kernel may start a timeout of theirs late.
         let mut shared: Vec<_> = shared.map(|(key, entry)| (entry.used, *key)).collect();
         shared.sort_by_key(|(used, _)| *used);
         for (_, key) in shared {
@@ -58,8 +58,8 @@ impl Cache {
         self.books.voids.count > 0 && self.entry(key).is_some_and(|entry| entry.is_void)
     }
 
-    /// Starts to surrender `key` if it is void, and says whether it is.
-    pub(crate) fn surrender_if_void(&mut self, post: &mut Post, key: Key) -> bool {
+    /// Starts to downconvert `key` if it is void, and says whether it is.
+    pub(crate) fn downconvert_if_void(&mut self, post: &mut Post, key: Key) -> bool {
         let is_void = self.is_void(key);
         if is_void {
             self.evict(post, key);
@@ -71,11 +71,11 @@ impl Cache {
         !self.books.voids.backlog.is_empty()
     }
 
-    /// Starts to surrender up to `count` void locks.
+    /// Starts to downconvert up to `count` void locks.
     pub(crate) fn work_off_voids(&mut self, post: &mut Post, count: usize) {
         let backlog = &mut self.books.voids.backlog;
         for key in backlog.split_off(backlog.len().saturating_sub(count)) {
-            if self.surrender_if_void(post, key) {
+            if self.downconvert_if_void(post, key) {
                 reached("a void lock was surrendered in the background");
             }
         }

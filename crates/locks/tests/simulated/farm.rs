@@ -56,7 +56,7 @@ pub struct Farm {
     pub replays_held: Cell<bool>,
     /// Whether nodes downgrade the locks that lie idle.
     pub downgrades: Cell<bool>,
-    /// The longest that a surrender or a replay takes.
+    /// The longest that a downconvert or a replay takes.
     pub work_max: Cell<Duration>,
 }
 
@@ -145,7 +145,7 @@ pub struct Node {
     pub cluster: Cluster,
     pub locks: Locks,
     pub farm: Rc<Farm>,
-    /// What it was asked to surrender, and to keep.
+    /// What it was asked to downconvert, and to keep.
     pub calls: RefCell<Vec<(Key, Option<Mode>)>>,
 }
 
@@ -211,7 +211,7 @@ impl Holder for Node {
         if self.farm.downgrades.get() { WhenIdle::Downgrade } else { WhenIdle::Keep }
     }
 
-    fn surrender(
+    fn downconvert(
         self: Rc<Self>,
         key: Key,
         held: Mode,
@@ -225,7 +225,7 @@ impl Holder for Node {
             if held == Mode::Exclusive && self.farm.truth.borrow().is_fenced(self.id) {
                 return std::future::pending().await;
             }
-            self.farm.truth.borrow_mut().surrender(self.id, key, keep)
+            self.farm.truth.borrow_mut().downconvert(self.id, key, keep)
         }
         .boxed_local()
     }

@@ -65,7 +65,7 @@ fn a_writer_asked_back_by_a_reader_keeps_reading_and_sends_its_value_along() {
 }
 
 #[test]
-fn an_upgrade_without_a_rival_surrenders_nothing() {
+fn an_upgrade_without_a_rival_downconverts_nothing() {
     story(3, async |_, nodes| {
         join_all(nodes.iter().map(|node| node.touch(key(1), Shared))).await;
         nodes[0].touch(key(1), Exclusive).await;

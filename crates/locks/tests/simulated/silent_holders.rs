@@ -17,7 +17,7 @@ async fn create(node: &Rc<Node>, key: Key) {
 }
 
 #[test]
-fn a_void_lock_counts_as_a_pin_and_is_surrendered_before_it_is_used_again() {
+fn a_void_lock_counts_as_a_pin_and_is_downconverted_before_it_is_used_again() {
     story(4, async |_, nodes| {
         nodes[0].touch(key(1), Shared).await;
         nodes[0].host.pause();

@@ -1,7 +1,7 @@
 //! A model file system with one number under each lock, and the checks that it makes possible.
 //!
 //! A node caches the number while it holds the lock, journals its changes, and writes them home when
-//! it surrenders or is replayed. So a lock that moves too early shows as a conflict or a stale number.
+//! it downconverts or is replayed. So a lock that moves too early shows as a conflict or a stale number.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -102,7 +102,7 @@ impl Truth {
         remove_one(&mut self.things.get_mut(&guard.key()).unwrap().guards, (node, guard.mode()));
     }
 
-    pub fn surrender(&mut self, node: NodeId, key: Key, keep: Option<Mode>) -> Option<Bytes> {
+    pub fn downconvert(&mut self, node: NodeId, key: Key, keep: Option<Mode>) -> Option<Bytes> {
         let thing = self.things.get_mut(&key)?;
         let in_use = thing.guards.iter().any(|&(user, mode)| user == node && Some(mode) > keep);
         assert!(!in_use, "{node} surrenders {key} while it is in use");

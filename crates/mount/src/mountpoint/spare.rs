@@ -34,21 +34,23 @@ fn device_of(file: &OwnedFd) -> Option<(u32, u32)> {
 
 /// Clones whatever is mounted at `path`, if this user may have namespaces.
 fn clone_as_user(path: &Path) -> Option<OwnedFd> {
-    struct Errand<'a> {
+    struct PendingRequest<'a> {
         path: &'a CStr,
         fd: c_int,
     }
-    extern "C" fn run(errand: *mut c_void) -> c_int {
-        // SAFETY: it is the caller's `Errand`, and the caller stands still until this process has ended.
+    extern "C" fn run(pending_request: *mut c_void) -> c_int {
+        // SAFETY: it is the caller's `PendingRequest`, and the caller stands still until this process has ended.
         unsafe {
-            let errand = &mut *errand.cast::<Errand>();
-            errand.fd =
-                libc::syscall(libc::SYS_open_tree, libc::AT_FDCWD, errand.path.as_ptr(), HOW.bits()) as _;
+            let pending_request = &mut *pending_request.cast::<PendingRequest>();
+            pending_request.fd =
+                libc::syscall(libc::SYS_open_tree, libc::AT_FDCWD, pending_request.path.as_ptr(), HOW.bits())
+                    as _;
         }
         0
     }
     let path = CString::new(path.as_os_str().as_bytes()).ok()?;
-    let (mut errand, mut stack) = (Errand { path: &path, fd: -1 }, vec![0u128; STACK_BYTES / 16]);
+    let (mut pending_request, mut stack) =
+        (PendingRequest { path: &path, fd: -1 }, vec![0u128; STACK_BYTES / 16]);
     let apart = libc::CLONE_NEWUSER | libc::CLONE_NEWNS;
     let shared = libc::CLONE_VM | libc::CLONE_FILES | libc::CLONE_VFORK;
     // SAFETY: the child makes one system call, on a stack of its own, and runs no handler in the memory that it shares.
@@ -57,11 +59,15 @@ fn clone_as_user(path: &Path) -> Option<OwnedFd> {
         let mut all = mem::zeroed();
         libc::sigfillset(&mut all);
         libc::pthread_sigmask(libc::SIG_SETMASK, &all, ptr::null_mut());
-        let child =
-            libc::clone(run, stack.as_mut_ptr_range().end.cast(), apart | shared, (&raw mut errand).cast());
+        let child = libc::clone(
+            run,
+            stack.as_mut_ptr_range().end.cast(),
+            apart | shared,
+            (&raw mut pending_request).cast(),
+        );
         if child > 0 {
             libc::waitpid(child, ptr::null_mut(), libc::__WCLONE);
         }
-        (errand.fd >= 0).then(|| OwnedFd::from_raw_fd(errand.fd))
+        (pending_request.fd >= 0).then(|| OwnedFd::from_raw_fd(pending_request.fd))
     }
 }

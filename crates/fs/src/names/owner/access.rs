@@ -52,7 +52,7 @@ impl Question for Describe {
     }
 
     fn last_change(&self, _: &Fs, dir: &Inode) -> Lsn {
-        dir.tenure.log(|log| log.last_of_attributes()).unwrap_or(dir.last_change.get())
+        dir.ownership.log(|log| log.last_of_attributes()).unwrap_or(dir.last_change.get())
     }
 }
 

@@ -13,7 +13,7 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::credentials::{Credentials, Query};
-use super::errand::{Errand, Order, Reading};
+use super::pending_request::{Order, PendingRequest, Reading};
 use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
 use crate::inode::{Exclusive, Provisional};
@@ -107,9 +107,9 @@ impl Fs {
             // A crash must not keep this change and lose what the caller did before it.
             self.journal.durable(self.journal.last()).await?;
             failpoint("fs.update.before_request").await;
-            let (errand, request) =
-                (Errand::Forwarded(lane.id.serial), (lane.id, call, guesses[0], &credentials));
-            let reply = self.send_errand((owner, errand), peers::FORWARD, &request).await?;
+            let (pending_request, request) =
+                (PendingRequest::Forwarded(lane.id.serial), (lane.id, call, guesses[0], &credentials));
+            let reply = self.send_pending_request((owner, pending_request), peers::FORWARD, &request).await?;
             failpoint("fs.update.after_answer").await;
             match reply {
                 Some(Reply::Done(files)) => return Ok(Some(files)),
@@ -148,7 +148,7 @@ impl Fs {
                 return (Reply::Failed, Reading::now());
             }
             let run = Box::pin(fs.run_forwarded(id, &call, guess, &credentials));
-            let reply = match fs.run_errand(asker, Errand::Forwarded(id.serial), run).await {
+            let reply = match fs.run_pending_request(asker, PendingRequest::Forwarded(id.serial), run).await {
                 Ok(files) => Reply::Done(files),
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
                 Err(Error::Stopped) => fs.fall_silent().await,
@@ -218,8 +218,11 @@ impl Fs {
         edit.write_receipt(id, files).await?;
         let mut inodes: Vec<_> = inodes.iter().collect();
         inodes.sort_by_key(|inode| inode.id != id.dir);
-        let order =
-            Order { asker: id.asker, errand: Errand::Forwarded(id.serial), reading: Reading::default() };
+        let order = Order {
+            asker: id.asker,
+            pending_request: PendingRequest::Forwarded(id.serial),
+            reading: Reading::default(),
+        };
         if self.commit_for(order, &inodes, edits).await? { Ok(()) } else { Err(Error::Interrupted) }
     }
 }

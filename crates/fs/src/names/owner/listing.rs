@@ -115,7 +115,7 @@ impl Question for List {
             is_copied || names.len() < PART_BYTES
         };
         let changed =
-            self.version.filter(|_| is_copied).and_then(|it| dir.tenure.log(|log| log.keys_since(it))?);
+            self.version.filter(|_| is_copied).and_then(|it| dir.ownership.log(|log| log.keys_since(it))?);
         let Some(keys) = changed else {
             list_locked(fs, dir, if is_copied { 0 } else { self.from }, add).await?;
             let is_last = names.len() < PART_BYTES;

@@ -6,7 +6,7 @@
 //!
 //! **A name is given to a file, or taken from it, only under that file's exclusive lock.**
 //!
-//! - `tenure`: when a node becomes an owner, and when it stops.
+//! - `ownership`: when a node becomes an owner, and when it stops.
 //! - `route`: finding the owner, and asking it questions.
 //! - `access`, `known`: what other nodes may remember without asking.
 //! - `changes`, `listing`: telling them only what is new.
@@ -15,34 +15,34 @@
 //!
 //! - `asker`, `update`, `prepared`: the files stay with the node that asks.
 //! - `forward`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
-//! - `errand`: neither request takes effect after its call has failed.
+//! - `pending_request`: neither request takes effect after its call has failed.
 
 mod access;
 mod asker;
 mod changes;
 mod credentials;
-mod errand;
 mod forward;
 mod known;
 mod listing;
+mod ownership;
+mod pending_request;
 mod prepared;
 mod receipt;
 mod route;
-mod tenure;
 mod update;
 
 pub(crate) use access::Accesses;
 pub(super) use access::Description;
 pub(super) use asker::Asker;
 pub(super) use changes::ChangeLog;
-pub(super) use errand::Errands;
 pub(super) use forward::Call;
 pub(crate) use known::{KnownNames, Name};
 pub(super) use listing::Listings;
+pub(crate) use ownership::Ownership;
+pub(super) use pending_request::PendingRequests;
 pub(super) use receipt::{CallId, Lanes};
 pub(crate) use route::{Consulted, Question};
 pub(super) use route::{Reach, Routes, TRIES_MAX};
-pub(crate) use tenure::Tenure;
 
 impl crate::Fs {
     /// Answers other nodes about the directories that this one owns.
@@ -56,6 +56,6 @@ impl crate::Fs {
         self.serve_question::<CallId>();
         self.serve_updates();
         self.serve_forwarded_calls();
-        self.serve_errands();
+        self.serve_pending_requests();
     }
 }

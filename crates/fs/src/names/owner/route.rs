@@ -21,8 +21,8 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::access::Describe;
-use super::errand::Reading;
-use super::tenure::LULL;
+use super::ownership::LULL;
+use super::pending_request::Reading;
 use crate::inode::{Inode, Provisional, Shared};
 use crate::silent::restart_if_void;
 use crate::{Fs, Lock, Result};
@@ -383,7 +383,7 @@ impl Fs {
             provisional.rest_on(question.last_change(self, &locked));
             let is_clear = matches!(question.is_in_doubt(self, &locked).await, Ok(false));
             let answer = question.answer(self, &locked).await.ok().filter(|_| is_clear);
-            if answer.is_none() || !locked.tenure.is_worth_a_question() {
+            if answer.is_none() || !locked.ownership.is_worth_a_question() {
                 locked.disown();
             }
             Ok(answer)

@@ -2,7 +2,7 @@
 //!
 //! An update carries its own conditions: the entries as they must be, and the description by which the asker has
 //! judged its caller. The owner checks them, commits, and answers once that is durable. It touches no inode but the
-//! directory's, because the asker has the files locked. So it waits for no other node, unless it has come late (`errand`).
+//! directory's, because the asker has the files locked. So it waits for no other node, unless it has come late (`pending_request`).
 
 use std::borrow::Cow;
 
@@ -13,7 +13,7 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::Description;
-use super::errand::{Errand, Order, Reading};
+use super::pending_request::{Order, PendingRequest, Reading};
 use crate::inode::{Exclusive, now};
 use crate::names::entries::Target;
 use crate::space::Reservation;
@@ -64,9 +64,10 @@ impl Fs {
         self.journal.durable(self.journal.last()).await?;
         failpoint("fs.update.before_request").await;
         let witness = steps[0].file().expect("a step changes something");
-        let (errand, request) = (Errand::Update(witness), (dir, description, steps));
+        let (pending_request, request) = (PendingRequest::Update(witness), (dir, description, steps));
         // The links of an interrupted call must still be resolved. It fails at its next try.
-        let Ok(verdict) = self.send_errand((owner, errand), peers::UPDATE, &request).await else {
+        let Ok(verdict) = self.send_pending_request((owner, pending_request), peers::UPDATE, &request).await
+        else {
             return Ok(Verdict::Declined);
         };
         failpoint("fs.update.after_answer").await;
@@ -91,9 +92,9 @@ impl Fs {
             let Some(file) = steps.first().and_then(Step::file) else {
                 return (Verdict::Declined, Reading::now());
             };
-            let order = Order { asker, errand: Errand::Update(file), reading };
+            let order = Order { asker, pending_request: PendingRequest::Update(file), reading };
             let serve = Box::pin(fs.serve_update(order, dir, &description, &steps));
-            let verdict = match fs.run_errand(asker, order.errand, serve).await {
+            let verdict = match fs.run_pending_request(asker, order.pending_request, serve).await {
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
                 Err(Error::Stopped) => fs.fall_silent().await,
                 verdict => verdict.unwrap_or(Verdict::Declined),

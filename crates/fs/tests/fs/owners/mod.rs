@@ -5,11 +5,11 @@ mod costs;
 mod deaths;
 mod durability;
 mod killing;
+mod ownership;
 mod permissions;
 mod races;
 mod ring;
 mod steps;
-mod tenure;
 
 use allmend_fs::{FileId, Fs, Rename};
 

@@ -7,12 +7,12 @@ use super::client::{Client, Step};
 use super::{Load, Mount};
 
 /// Work that a client was given.
-pub struct Errand<T> {
+pub struct PendingRequest<T> {
     pub(super) receiver: Receiver<T>,
     result: Option<T>,
 }
 
-impl<T> Errand<T> {
+impl<T> PendingRequest<T> {
     /// Whether the work has ended, in success or not.
     pub fn is_done(&mut self) -> bool {
         match self.receiver.try_recv() {
@@ -31,17 +31,17 @@ impl<T> Errand<T> {
 
 impl Load {
     /// Has a new client of `mount` do `work`.
-    pub fn errand<T: Send + 'static>(
+    pub fn pending_request<T: Send + 'static>(
         self: &Arc<Self>,
         mount: &Mount,
         work: impl FnOnce(&mut Client) -> Step<T> + Send + 'static,
-    ) -> Errand<T> {
+    ) -> PendingRequest<T> {
         let (mount, (sender, receiver)) = (mount.clone(), mpsc::channel());
         self.spawn(move |load| {
             if let Ok(result) = Client::attach(load, &mount).and_then(|mut client| work(&mut client)) {
                 let _nobody_waits = sender.send(result);
             }
         });
-        Errand { receiver, result: None }
+        PendingRequest { receiver, result: None }
     }
 }

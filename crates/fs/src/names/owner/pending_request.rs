@@ -1,4 +1,4 @@
-//! Errands: a change that an owner makes for another node must not take effect after its call has failed.
+//! Pending requests: a change that an owner makes for another node must not take effect after its call has failed.
 //!
 //! A call fails when its program is killed, when its node is, or by `umount -f`. A successor then relies on what it
 //! finds, while the request may still lie in the network, in a paused owner's socket, or behind a lock. So:
@@ -17,7 +17,7 @@
 //! call, which takes whatever its names stand for by then, always is.
 //!
 //! A withdrawal cannot overtake its request. Both go over one link, which keeps their order through any reconnection,
-//! and the owner lists an errand in the very turn in which it gets it.
+//! and the owner lists a pending request in the very turn in which it gets it.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -43,7 +43,7 @@ const PATIENCE: Duration = Duration::from_millis(200);
 
 /// Tells a request from the others that its asker has under way.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(super) enum Errand {
+pub(super) enum PendingRequest {
     /// By its serial.
     Forwarded(u64),
     /// By the file of its first step, which the asker has locked.
@@ -68,20 +68,20 @@ impl Reading {
     }
 }
 
-/// An errand, as its owner knows it.
+/// A pending request, as its owner knows it.
 #[derive(Clone, Copy)]
 pub(super) struct Order {
     pub asker: NodeId,
-    pub errand: Errand,
+    pub pending_request: PendingRequest,
     pub reading: Reading,
 }
 
 #[derive(Default)]
-pub struct Errands {
+pub struct PendingRequests {
     /// The changes that this node is making for others.
-    served: RefCell<BTreeMap<(NodeId, Errand), Interrupt>>,
+    served: RefCell<BTreeMap<(NodeId, PendingRequest), Interrupt>>,
     /// Those that others are making for it.
-    sent: RefCell<BTreeMap<Errand, Interrupt>>,
+    sent: RefCell<BTreeMap<PendingRequest, Interrupt>>,
     /// Each owner's last reading, and when it came.
     readings: RefCell<BTreeMap<Slot, (NodeId, Reading, Instant)>>,
 }
@@ -96,21 +96,26 @@ impl Fs {
     ) -> Option<A> {
         let (answer, reading): (A, Reading) = self.ask(owner, channel, question).await?;
         if reading.0.is_some() {
-            self.directories.errands.readings.borrow_mut().insert(owner.slot, (owner, reading, now()));
+            self.directories
+                .pending_requests
+                .readings
+                .borrow_mut()
+                .insert(owner.slot, (owner, reading, now()));
         }
         Some(answer)
     }
 
     /// [`Fs::ask`], for a change. It fails, with nothing sent, if the running call has failed.
-    pub(super) async fn send_errand<A: DeserializeOwned>(
+    pub(super) async fn send_pending_request<A: DeserializeOwned>(
         &self,
-        (owner, errand): (NodeId, Errand),
+        (owner, pending_request): (NodeId, PendingRequest),
         channel: Channel,
         request: &impl Serialize,
     ) -> Result<Option<A>> {
-        let errands = &self.directories.errands;
-        let (reading, term_end) = match (errand, errands.readings.borrow().get(&owner.slot)) {
-            (Errand::Update(_), Some(&(node, reading, came))) if node == owner => {
+        let pending_requests = &self.directories.pending_requests;
+        let (reading, term_end) = match (pending_request, pending_requests.readings.borrow().get(&owner.slot))
+        {
+            (PendingRequest::Update(_), Some(&(node, reading, came))) if node == owner => {
                 (reading, came + TERM + TERM_MARGIN)
             }
             _ => (Reading::default(), Instant::ZERO),
@@ -119,17 +124,17 @@ impl Fs {
         if !self.keep_caller(entrusted.interrupt(), term_end) {
             return Err(Error::Interrupted);
         }
-        errands.sent.borrow_mut().insert(errand, entrusted.interrupt().clone());
+        pending_requests.sent.borrow_mut().insert(pending_request, entrusted.interrupt().clone());
         let withdraw = async move {
             entrusted.interrupted().await;
-            self.withdraw(owner, errand, term_end).await;
+            self.withdraw(owner, pending_request, term_end).await;
             drop(entrusted);
             pending().await
         };
         // An owner that cannot be fenced never counts as gone, and may even come back.
         let give_up = async {
             _ = self.unless_unrecoverable(owner, pending::<()>()).await;
-            self.withdraw(owner, errand, term_end).await;
+            self.withdraw(owner, pending_request, term_end).await;
         };
         let request = (request, reading);
         // The request is polled first, and so is sent first.
@@ -139,19 +144,19 @@ impl Fs {
             never = withdraw => never,
             () = give_up => None,
         };
-        errands.sent.borrow_mut().remove(&errand);
+        pending_requests.sent.borrow_mut().remove(&pending_request);
         Ok(answer)
     }
 
-    /// Returns once `owner` has decided on `errand`, or can only drop it. An older release has to say so.
-    async fn withdraw(&self, owner: NodeId, errand: Errand, term_end: Instant) {
+    /// Returns once `owner` has decided on `pending_request`, or can only drop it. An older release has to say so.
+    async fn withdraw(&self, owner: NodeId, pending_request: PendingRequest, term_end: Instant) {
         let version = self.cluster.protocol_with(owner);
         if version.is_some_and(|version| version < Protocols::WITHDRAWALS) {
             return pending().await;
         }
         tokio::select! {
             biased;
-            _ = self.ask::<()>(owner, peers::WITHDRAW, &errand) => {}
+            _ = self.ask::<()>(owner, peers::WITHDRAW, &pending_request) => {}
             () = sleep_until(term_end), if version >= Some(Protocols::CONFIRMATIONS) => {}
         }
     }
@@ -166,11 +171,16 @@ impl Fs {
     }
 
     /// Does `work` so that `asker` can withdraw it. Nothing may be awaited between the request's arrival and this.
-    pub(super) async fn run_errand<F: Future>(&self, asker: NodeId, errand: Errand, work: F) -> F::Output {
-        let (served, interrupt) = (&self.directories.errands.served, Interrupt::default());
-        served.borrow_mut().insert((asker, errand), interrupt.clone());
+    pub(super) async fn run_pending_request<F: Future>(
+        &self,
+        asker: NodeId,
+        pending_request: PendingRequest,
+        work: F,
+    ) -> F::Output {
+        let (served, interrupt) = (&self.directories.pending_requests.served, Interrupt::default());
+        served.borrow_mut().insert((asker, pending_request), interrupt.clone());
         let outcome = interrupt.scope(work).await;
-        served.borrow_mut().remove(&(asker, errand));
+        served.borrow_mut().remove(&(asker, pending_request));
         outcome
     }
 
@@ -189,7 +199,7 @@ impl Fs {
     }
 
     /// Whether the caller of `order` is still waiting. The owner must hold every lock that the change takes.
-    pub(super) async fn is_wanted(&self, Order { asker, errand, reading }: Order) -> bool {
+    pub(super) async fn is_wanted(&self, Order { asker, pending_request, reading }: Order) -> bool {
         // If its process has ended, its caller has had an error. If not, it tries again.
         if !self.cluster.is_connected_to(asker) {
             return false;
@@ -199,19 +209,24 @@ impl Fs {
             return true;
         }
         reached("an owner asked for a confirmation");
-        matches!(Box::pin(timeout(PATIENCE, self.ask(asker, peers::CONFIRM, &errand))).await, Ok(Some(true)))
+        matches!(
+            Box::pin(timeout(PATIENCE, self.ask(asker, peers::CONFIRM, &pending_request))).await,
+            Ok(Some(true))
+        )
     }
 
-    pub(super) fn serve_errands(&self) {
-        self.serve(peers::WITHDRAW, async |fs, asker, errand: Errand| {
-            if let Some(interrupt) = fs.directories.errands.served.borrow().get(&(asker, errand)) {
+    pub(super) fn serve_pending_requests(&self) {
+        self.serve(peers::WITHDRAW, async |fs, asker, pending_request: PendingRequest| {
+            if let Some(interrupt) =
+                fs.directories.pending_requests.served.borrow().get(&(asker, pending_request))
+            {
                 reached("a change was withdrawn");
                 interrupt.raise();
             }
         });
-        self.serve(peers::CONFIRM, async |fs, _, errand: Errand| {
-            let sent = fs.directories.errands.sent.borrow();
-            sent.get(&errand).is_some_and(|call| fs.keep_caller(call, Instant::ZERO))
+        self.serve(peers::CONFIRM, async |fs, _, pending_request: PendingRequest| {
+            let sent = fs.directories.pending_requests.sent.borrow();
+            sent.get(&pending_request).is_some_and(|call| fs.keep_caller(call, Instant::ZERO))
         });
     }
 }

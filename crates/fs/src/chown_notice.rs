@@ -39,7 +39,7 @@ impl Fs {
     pub(crate) async fn tell_of_new_owner(&self, nodes: Vec<NodeId>, file: FileId) {
         let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
         let tell = spawn(async move {
-            let tell = |node| fs.ask_since::<()>(Protocols::NEW_OWNERS, node, peers::GIVEN_AWAY, &file);
+            let tell = |node| fs.ask_since::<()>(Protocols::NEW_OWNERS, node, peers::CHOWN_NOTICE, &file);
             join_all(nodes.into_iter().map(tell)).await;
         });
         _ = self.await_telling(file, tell.map(|_| Ok(()))).await;
@@ -53,7 +53,7 @@ impl Fs {
         for node in self.cluster.view().members.iter().map(|member| member.node) {
             let listens = self.cluster.protocol_with(node).is_none_or(|it| it >= Protocols::NEW_OWNERS);
             if listens && node != self.cluster.me() && !openers.contains(&node) {
-                drop(self.cluster.call(node, peers::GIVEN_AWAY, peers::encode(&file)));
+                drop(self.cluster.call(node, peers::CHOWN_NOTICE, peers::encode(&file)));
             }
         }
     }
@@ -72,7 +72,7 @@ impl Fs {
                 };
                 tokio::select! {
                     biased;
-                    answer = fs.ask::<()>(node, peers::GIVEN_AWAY, &dir) => answer.is_some(),
+                    answer = fs.ask::<()>(node, peers::CHOWN_NOTICE, &dir) => answer.is_some(),
                     _ = views.wait_for(has_no_lease) => false,
                 }
             };
@@ -82,7 +82,7 @@ impl Fs {
     }
 
     pub(crate) fn serve_new_owners(&self) {
-        self.serve(peers::GIVEN_AWAY, async |fs, _, file: FileId| {
+        self.serve(peers::CHOWN_NOTICE, async |fs, _, file: FileId| {
             failpoint("fs.given_away.begin").await;
             if let Some(kernel) = fs.kernel_cache()
                 && (fs.is_open(file) || kernel.knows(file))

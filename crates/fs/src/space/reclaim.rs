@@ -27,7 +27,7 @@ use super::adopt::Left;
 use super::groups::{Busy, is_stalled};
 use super::lock_waits::without_file_locks;
 use super::ration::{Plan, Ration, Report, Share, Stock, share_out};
-use crate::peers::{CALL_IN, RATION};
+use crate::peers::{RATION, RECLAIM};
 use crate::{Error, Fs, Lock, Result};
 
 /// For this long after it was called in, a node takes no more space than it needs. If space is scarce, it
@@ -45,14 +45,14 @@ const OWED_SHARE: u64 = 200;
 
 /// The first question of a round.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct CallIn {
+struct Reclaim {
     /// A node whose pool has more spare blocks than this returns all of them to the groups.
     keep_blocks_max: u64,
 }
 
 impl Fs {
     /// Leads rounds whenever calls on this node starve. Runs for as long as the node does.
-    pub(crate) async fn lead_call_ins(self: Rc<Self>) {
+    pub(crate) async fn lead_reclaims(self: Rc<Self>) {
         loop {
             self.pool.waiters.starving.notified().await;
             if let Err(error) = self.lead_in_turn().await {
@@ -82,7 +82,7 @@ impl Fs {
         let (mut donors, mut others_wait) = (Vec::new(), false);
         while others_wait || waiters.any_starving() {
             let terms =
-                |node| CallIn { keep_blocks_max: if donors.contains(&node) { 0 } else { keep_blocks_max } };
+                |node| Reclaim { keep_blocks_max: if donors.contains(&node) { 0 } else { keep_blocks_max } };
             (donors, others_wait) = self.lead_round(terms).await?;
             keep_blocks_max = u64::MAX;
         }
@@ -91,7 +91,7 @@ impl Fs {
 
     /// Leads one round. Returns the nodes that are to give back their pools in the next, and whether any
     /// call on any node still waits.
-    async fn lead_round(&self, terms: impl Fn(NodeId) -> CallIn) -> Result<(Vec<NodeId>, bool)> {
+    async fn lead_round(&self, terms: impl Fn(NodeId) -> Reclaim) -> Result<(Vec<NodeId>, bool)> {
         self.counters.call_in_rounds.update(|count| count + 1);
         let (me, view) = (self.cluster.me(), self.cluster.view());
         let others = self.members().into_iter().filter(|node| *node != me);
@@ -139,8 +139,8 @@ impl Fs {
 
     /// Asks `node` for its report. `None` if it died or left; it is out of the view by then, so that its
     /// ledger can be adopted.
-    async fn call_in_from(&self, node: NodeId, terms: CallIn) -> Option<Report> {
-        if let Some(report) = self.ask(node, CALL_IN, &terms).await {
+    async fn call_in_from(&self, node: NodeId, terms: Reclaim) -> Option<Report> {
+        if let Some(report) = self.ask(node, RECLAIM, &terms).await {
             return Some(report);
         }
         let mut views = self.cluster.views();
@@ -157,8 +157,8 @@ impl Fs {
     }
 
     /// Answers the two questions of another node's rounds.
-    pub(crate) fn serve_call_ins(&self) {
-        self.serve(CALL_IN, async |fs, _, terms| {
+    pub(crate) fn serve_reclaims(&self) {
+        self.serve(RECLAIM, async |fs, _, terms| {
             if let Some(_turn) = fs.trading_turn()
                 && let Ok(report) = fs.free_and_report(terms).await
             {
@@ -172,11 +172,11 @@ impl Fs {
 
     /// Frees all that this node can, serves its own waiters from that, and reports what it has and still
     /// wants. It fails only if the journal does, or the node has left off trading.
-    async fn free_and_report(&self, terms: CallIn) -> Result<Report> {
+    async fn free_and_report(&self, terms: Reclaim) -> Result<Report> {
         without_file_locks(self.make_report(terms)).await
     }
 
-    async fn make_report(&self, terms: CallIn) -> Result<Report> {
+    async fn make_report(&self, terms: Reclaim) -> Result<Report> {
         let (pool, first_latecomer) = (&self.pool, self.pool.waiters.next_ticket());
         pool.frugal_until.set(env::now() + FRUGAL);
         let _tending = pool.tending.lock().await;

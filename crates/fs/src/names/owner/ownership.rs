@@ -37,7 +37,7 @@ const MONOPOLY_CHANGES: u32 = 32;
 
 /// What a node keeps with the inode of a directory that it owns.
 #[derive(Default)]
-pub(crate) struct Tenure {
+pub(crate) struct Ownership {
     /// Until when more changes for other nodes are expected. The kernel may cache no answer meanwhile.
     serving_until: Cell<Option<Instant>>,
     term: RefCell<Option<Box<Term>>>,
@@ -59,7 +59,7 @@ struct Streak {
     changes: u32,
 }
 
-impl Tenure {
+impl Ownership {
     /// Notes a transaction, which has changed the entries under `keys`.
     pub fn record(&self, keys: &[u64], version: u64, lsn: Lsn) {
         if let Some(term) = &mut *self.term.borrow_mut() {
@@ -97,7 +97,7 @@ impl Shared {
 impl Exclusive {
     /// Counts the change that `asker` has just had made. If nobody else makes any, it may have the directory.
     pub(super) fn note_served(&self, asker: NodeId) {
-        let (version, mut term) = (self.block().version(), self.tenure.term.borrow_mut());
+        let (version, mut term) = (self.block().version(), self.ownership.term.borrow_mut());
         let Some(term) = &mut *term else { return };
         let streak = term.streak.take().filter(|last| last.node == asker && last.version + 1 == version);
         let changes = streak.map_or(1, |last| last.changes + 1);
@@ -135,7 +135,7 @@ impl Fs {
         self.directories.shown.note_all(dir.id);
         let log = ChangeLog::starting_at(dir.block().version(), dir.last_change.get());
         let term = Term { log, allowance: QUESTIONS_PER_CHANGE, streak: None };
-        if dir.tenure.term.replace(Some(Box::new(term))).is_none() {
+        if dir.ownership.term.replace(Some(Box::new(term))).is_none() {
             env::spawn(own_until_idle(self.this.clone(), Rc::downgrade(&dir.inode)));
         }
         dir.guard().set_sticky(true);
@@ -146,7 +146,7 @@ impl Fs {
     /// not cached for a while.
     pub(super) async fn stop_caching(&self, file: &Exclusive) {
         if file.id.is_directory() {
-            file.tenure.serving_until.set(Some(env::now() + LULL));
+            file.ownership.serving_until.set(Some(env::now() + LULL));
         }
         if let Some(kernel) = self.kernel_cache().filter(|_| file.is_cached_above.take()) {
             kernel.recall(file.id, Recall::in_place()).await;
@@ -169,7 +169,7 @@ async fn own_until_idle(fs: Weak<Fs>, dir: Weak<Inode>) {
             && let Some(guard) = fs.locks.lock_cached(key, Mode::Shared)
         {
             guard.set_sticky(false);
-            dir.tenure.term.take();
+            dir.ownership.term.take();
             return;
         }
     }
