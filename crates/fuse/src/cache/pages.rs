@@ -392,14 +392,17 @@ impl Cache {
             }
             failpoint("fuse.recall.before_pages").await;
         }
-        let began = now();
-        let give_up = began + PUNCH_MAX;
+        // The time for punches runs from the first that is met, or a stall of the disk would use it up.
+        let (began, mut give_up) = (now(), None);
         while !self.is_unmounted.get() {
             // A truncator may be waiting for a fill, which needs the exclusive lock if the file is mapped.
             if (is_exclusive || !file.is_mapped()) && file.has_truncators() {
                 file.pages().enter(Phase::Draining);
                 recall.serving(Box::pin(self.outlast_truncators_in(file, recall))).await;
-            } else if is_exclusive && file.is_being_punched() && now() < give_up {
+            } else if is_exclusive
+                && file.is_being_punched()
+                && now() < *give_up.get_or_insert(now() + PUNCH_MAX)
+            {
                 file.pages().enter(Phase::Draining);
                 let punched = file.pages().until(|| !file.is_being_punched());
                 recall.serving(timeout(PUNCH_MAX, punched).map(drop)).await;
