@@ -59,11 +59,14 @@ impl Fs {
             if data.is_empty() {
                 return Ok((offset, Growth::default()));
             }
-            self.drop_privileges(&locked, caller, space).await?;
             let size = locked.size().max(offset.saturating_add(data.len() as u64));
             let growth = match at {
+                // A store to a mapping costs a file no privilege, as on a local file system.
                 WriteAt::Within(_) => Growth::default(),
-                _ => Growth::prepare(self, &locked, size).await?,
+                _ => {
+                    self.drop_privileges(&locked, caller, space).await?;
+                    Growth::prepare(self, &locked, size).await?
+                }
             };
             if is_last {
                 return Box::pin(self.write_set_aside(&locked, offset, data))
