@@ -59,6 +59,7 @@ pub enum Capability {
     Fowner = 3,
     Fsetid = 4,
     SysAdmin = 21,
+    Setfcap = 31,
 }
 
 /// A caller with every capability.
@@ -181,7 +182,7 @@ impl Permissions {
     }
 
     /// The mode once `caller` has changed the file's contents or its owner without the right to keep set-ID bits.
-    pub(crate) fn mode_without_privileges(&self, caller: &dyn Caller) -> u32 {
+    pub fn mode_without_privileges(&self, caller: &dyn Caller) -> u32 {
         let loses_set_gid =
             self.mode & libc::S_ISGID != 0 && (self.is_set_gid_program() || !self.may_keep_set_gid(caller));
         self.mode & !(libc::S_ISUID | if loses_set_gid { libc::S_ISGID } else { 0 })
