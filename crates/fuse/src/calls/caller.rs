@@ -106,7 +106,10 @@ impl Caller for Sender<'_> {
     }
 
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {
-        if let (Capability::Fsetid, Some(is_capable)) = (capability, self.keeps_set_id) {
+        // The request speaks only of the first user namespace.
+        if let (Capability::Fsetid, Some(is_capable)) = (capability, self.keeps_set_id)
+            && (is_capable || self.credentials().is_none_or(|known| known.mapped_ids.is_none()))
+        {
             return is_capable;
         }
         // Where nothing more can be learned, only root is taken to be privileged.
