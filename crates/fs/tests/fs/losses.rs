@@ -31,25 +31,18 @@ fn every_close_reports_a_lost_write_until_a_sync_has() {
 
 #[test]
 fn the_sync_of_a_directory_does_not_fail_for_another_files_lost_write() {
-    allmend_env::known_bug(
-        "bug-a-directorys-fsync-reports-another-files-loss",
-        "the directory is sound",
-        || {
-            on_volume(256 * MIB, async |rig| {
-                let (node, old) = (rig.mount().await, noise(1, 16 * 4096));
-                let sector = old[..512].to_vec();
-                let file = node.run(async move |fs| put(fs, fs.root(), "log", &old).await.unwrap()).await;
-                let offset =
-                    (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == sector).unwrap();
-                rig.refuse_writes(offset, 512);
-                rig.spoil_spares().await;
-                let synced = node.run(async move |fs| {
-                    let (handle, _) = fs.open(file).await.unwrap();
-                    fs.write(&handle, WriteAt::Offset(0), b"new").await.unwrap();
-                    fs.fsync_directory(fs.root()).await.is_ok()
-                });
-                assert!(synced.await, "the directory is sound");
-            });
-        },
-    );
+    on_volume(256 * MIB, async |rig| {
+        let (node, old) = (rig.mount().await, noise(1, 16 * 4096));
+        let sector = old[..512].to_vec();
+        let file = node.run(async move |fs| put(fs, fs.root(), "log", &old).await.unwrap()).await;
+        let offset = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == sector).unwrap();
+        rig.refuse_writes(offset, 512);
+        rig.spoil_spares().await;
+        let synced = node.run(async move |fs| {
+            let (handle, _) = fs.open(file).await.unwrap();
+            fs.write(&handle, WriteAt::Offset(0), b"new").await.unwrap();
+            (fs.fsync_directory(fs.root()).await.is_ok(), fs.fsync(&handle).await.is_ok())
+        });
+        assert_eq!(synced.await, (true, false), "the directory is sound, and the file is not");
+    });
 }
