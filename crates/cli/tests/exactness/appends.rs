@@ -316,7 +316,7 @@ fn a_busy_io_uring_can_overwrite_what_another_node_is_adding() {
     });
 }
 
-/// The other node appends between the first of the call's three requests and the second.
+/// The other node has a second to append between the first of the call's three requests and the second.
 fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> String {
     let node = farm.node(0);
     let hits = || node.log().matches("failpoint fuse.write.begin\n").count();
@@ -325,7 +325,8 @@ fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> Strin
     std::thread::scope(|scope| {
         scope.spawn(|| call(&[IoSlice::new(b"a"); 600]));
         wait_until("the second request to be held", || hits() > before);
-        append(&farm.path(1, "log"), b"b");
+        scope.spawn(|| append(&farm.path(1, "log"), b"b"));
+        std::thread::sleep(std::time::Duration::from_secs(1));
         node.clear_failpoints();
     });
     fs::read_to_string(farm.path(1, "log")).unwrap()

@@ -43,6 +43,9 @@ const HOLD_MIN: Duration = Duration::from_millis(1);
 /// How long a recall waits for a hole to be punched. That may itself wait for other nodes, if the volume is full.
 const PUNCH_MAX: Duration = Duration::from_secs(3);
 
+/// How long a recall waits for the rest of an append. Its next request may itself wait for a page of its buffer.
+const PIECE_MAX: Duration = Duration::from_secs(3);
+
 /// How long a read-ahead is waited for, because it may be holding back a `RELEASE`. That wait must end: the read-ahead
 /// may be waiting for a silent node, or for a write-back that the caller's truncate holds up.
 pub const READING_AHEAD_MAX: Duration = Duration::from_secs(5);
@@ -63,6 +66,8 @@ pub struct Pages {
     turn: RwLock<()>,
     phase: Cell<Phase>,
     is_being_punched: Cell<bool>,
+    /// Until when the next request of an append is waited for (`calls/pieces.rs`).
+    piece_due: Cell<Option<Instant>>,
     locked: RefCell<Vec<Locked>>,
     last_fill: Cell<Option<Instant>>,
     /// The write-backs that have arrived and are not done.
@@ -195,6 +200,10 @@ impl File {
         self.pages.get().is_some_and(|pages| pages.is_being_punched.get())
     }
 
+    fn piece_due(&self) -> Option<Instant> {
+        self.pages.get()?.piece_due.get().filter(|due| now() < *due)
+    }
+
     pub fn pages(&self) -> &Pages {
         self.pages.get_or_init(Box::default)
     }
@@ -226,6 +235,13 @@ impl File {
 }
 
 impl Pages {
+    /// Says whether the write that has just been made `has_more` requests.
+    pub fn expect_piece(&self, has_more: bool) {
+        if self.piece_due.replace(has_more.then(|| now() + PIECE_MAX)).is_some() {
+            self.change.notify_waiters();
+        }
+    }
+
     /// Carries out the write-back of a dirty page.
     pub async fn write_back(&self, write: impl Future<Output = Result<(), Errno>>) -> Result<(), Errno> {
         if self.write_backs.replace(self.write_backs.get() + 1) == 0 {
@@ -406,6 +422,11 @@ impl Cache {
                 file.pages().enter(Phase::Draining);
                 let punched = file.pages().until(|| !file.is_being_punched());
                 recall.serving(timeout(PUNCH_MAX, punched).map(drop)).await;
+            } else if let Some(due) = file.piece_due().filter(|_| is_exclusive && began.elapsed() < PIECE_MAX)
+            {
+                file.pages().enter(Phase::Open);
+                let whole = file.pages().until(|| file.piece_due().is_none());
+                recall.serving(timeout(due.saturating_duration_since(now()), whole).map(drop)).await;
             } else if is_exclusive && file.any_inode(is_wanted) && file.pages().pinners.hold_up(began) {
                 file.pages().enter(Phase::Open);
                 recall.serving(Box::pin(file.pages().pinners.outlast(began))).await;

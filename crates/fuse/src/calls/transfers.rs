@@ -6,12 +6,11 @@ use std::time::Duration;
 
 use allmend_env::{Bug, failpoint, now, planted, reached, sleep};
 use allmend_fs::{Allocate, Caller, Error, Seek, WriteAt};
-use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::leaving::Stage;
-use super::pieces::{Piece, may_be_cut};
+use super::pieces::may_be_cut;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;
@@ -170,11 +169,7 @@ impl Adapter {
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
         let write = Write { thread, ino: file.id.block().0, offset, data, is_appender: has(libc::O_APPEND) };
-        let piece = open.pieces.receive(&write);
-        let (may_be_append, ahead) = match piece {
-            Piece::Written => (true, None),
-            _ => self.put(inode, &open, &write, piece, is_inside, &sender).await?,
-        };
+        let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;
         failpoint("fuse.write.before_reply").await;
         if has(libc::O_DSYNC) || self.is_closed_unheard(&open, thread).await {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
@@ -186,10 +181,6 @@ impl Adapter {
         self.cache.written_by(inode, offset..end, thread).await;
         if may_be_append {
             inode.size.may_go_on_at(end);
-        }
-        // Only a success is followed by more of its call.
-        if let Some(ahead) = ahead.filter(|_| !self.interrupts.is_abandoned(request)) {
-            open.pieces.expect(&write, ahead);
         }
         inode.size.failed_writer.take();
         written
@@ -204,25 +195,26 @@ impl Adapter {
         Ok(())
     }
 
-    /// Puts a write in its place. Returns whether that may have been another than its offset; and if more of its call may
-    /// follow, what of that has been written too. One that `is_inside` the file, as its kernel knew that, is above doubt.
+    /// Puts a write in its place. Returns whether that may have been another than its offset. One that `is_inside` the
+    /// file, as its kernel knew that, is above doubt.
     async fn put(
         &self,
         inode: &Inode,
         open: &OpenFile,
         write: &Write,
-        piece: Piece,
         is_inside: bool,
         sender: &dyn Caller,
-    ) -> Result<(bool, Option<Bytes>), Errno> {
+    ) -> Result<bool, Errno> {
         let (file, kernel, offset) = (&inode.file, &self.cache.kernel, write.offset);
         let end = offset + write.data.len() as u64;
         // `RWF_APPEND` looks like a write at a size that the kernel has had, and `RWF_NOAPPEND` like an append elsewhere.
         let may_append = inode.size.may_have_been(offset);
         let is_astray =
             write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
-        let may_be_cut = may_be_cut(write, kernel.page_bytes());
-        let may_be_torn = may_be_cut && (write.is_appender || may_append && open.pieces.is_shared.get());
+        let (to_come, may_be_cut) = (open.pieces.receive(write), may_be_cut(write, kernel.page_bytes()));
+        let may_be_torn = may_be_cut
+            && to_come.is_none()
+            && (write.is_appender || may_append && open.pieces.is_shared.get());
         let mut call = if is_astray || may_be_torn {
             Some(kernel.write_call(write.clone(), is_astray).await)
         } else {
@@ -236,15 +228,12 @@ impl Adapter {
             () if may_append => WriteAt::EndAt(offset),
             () => WriteAt::Offset(offset),
         };
-        let (changing, data, outcome) = loop {
-            let whole = call.as_ref().and_then(|it| it.whole.clone()).filter(|_| piece == Piece::First);
-            let data = whole.unwrap_or_else(|| write.data.clone());
-            let bytes = offset..offset + data.len() as u64;
-            let changing = self.changing(file, (at != WriteAt::End).then_some(bytes)).await?;
+        let (changing, outcome) = loop {
+            let changing = self.changing(file, (at != WriteAt::End).then_some(offset..end)).await?;
             file.note_change();
-            match self.fs.write_for(&open.handle, at, &data, sender).await {
+            match self.fs.write_for(&open.handle, at, &write.data, sender).await {
                 Err(Error::Displaced) if at == WriteAt::EndAt(offset) => drop(changing),
-                outcome => break (changing, data, outcome),
+                outcome => break (changing, outcome),
             }
             open.pieces.is_shared.set(true);
             if call.as_ref().is_none_or(|it| it.place == Place::Unknown) {
@@ -256,11 +245,15 @@ impl Adapter {
                 _ => WriteAt::Offset(offset),
             };
         };
-        open.pieces.was_append.set(at == WriteAt::End);
+        // This is the turn in which the file system has let go of the lock, so no recall has begun since.
+        let to_come =
+            to_come.or(call.map(|it| it.to_come)).filter(|_| may_be_cut && outcome.is_ok()).unwrap_or(0);
+        open.pieces.expect(write, to_come);
+        file.pages().expect_piece(to_come > 0);
         if let Ok((start, growth)) = &outcome {
             open.pieces.is_shared.update(|was| was || !growth.is_empty());
             // The kernel sees to the inode that the call has come through, but not at once.
-            let reached = start + data.len() as u64;
+            let reached = start + write.data.len() as u64;
             let is_left = inode.size.may_be_below(reached) && inode.filled.is_empty() && reached <= end;
             if is_left {
                 inode.size.falls_behind();
@@ -271,11 +264,7 @@ impl Adapter {
         // Even one that finds the volume full may have cleared the set-ID bits.
         self.cache.expire_attributes(file).await;
         outcome.map_err(errno)?.1.announce(&self.fs).await.map_err(errno)?;
-        let ahead = match data.len() > write.data.len() {
-            true => Some(data.slice(write.data.len()..)),
-            false => (may_be_cut && call.is_none_or(|it| !it.is_last)).then(Bytes::new),
-        };
-        Ok((at != WriteAt::Offset(offset), ahead))
+        Ok(at != WriteAt::Offset(offset))
     }
 
     /// For a write that may be an append, and is not at the end: it may fill a hole, and otherwise fails.

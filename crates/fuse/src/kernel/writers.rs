@@ -4,7 +4,6 @@ use std::ops::Range;
 use std::time::Duration;
 
 use allmend_env::timeout;
-use bytes::Bytes;
 use tokio::task::spawn_blocking;
 
 use super::abi::TRANSFER_BYTES_MAX;
@@ -20,7 +19,7 @@ const DESCRIPTORS_MAX: usize = 1024;
 /// See [`Kernel::write_call`](super::Kernel::write_call).
 pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     let (call, memory) = (registers(write.thread), Memory::of(write.thread));
-    let placed = |place| WriteCall { place, whole: None, is_last: place != Place::Unknown };
+    let placed = |place| WriteCall { place, to_come: 0 };
     let (segments, flags) = match call {
         Some((libc::SYS_write | libc::SYS_pwrite64, [_, address, count, ..])) => {
             (memory.buffer(false, address, count), 0)
@@ -35,9 +34,7 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
             return placed(place_by(write, 0));
         }
         Some((FOREIGN, _)) if !write.is_appender => return placed(Place::Doubtful),
-        _ if !needs_place => {
-            return WriteCall { place: Place::Unknown, whole: None, is_last: call.is_some() };
-        }
+        _ if !needs_place => return placed(Place::Unknown),
         _ => {
             return placed(match submissions(write.thread, call, &memory) {
                 Some(seen) => place_among(write, &seen, &memory),
@@ -47,11 +44,8 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     };
     let (lengths, length) = (request_lengths(&segments), write.data.len());
     let is_first = lengths.len() > 1 && lengths[0] == length;
-    WriteCall {
-        place: place_by(write, flags),
-        whole: is_first.then(|| whole(write, &segments, &memory)).flatten(),
-        is_last: lengths.iter().position(|it| *it == length).is_some_and(|index| index + 1 == lengths.len()),
-    }
+    let to_come = is_first.then(|| length_of_call(write, &segments)?.checked_sub(length));
+    WriteCall { place: place_by(write, flags), to_come: to_come.flatten().unwrap_or(0) }
 }
 
 fn place_by(write: &Write, flags: u32) -> Place {
@@ -121,14 +115,13 @@ fn request_lengths(segments: &[Range<u64>]) -> Vec<usize> {
     lengths
 }
 
-/// All the bytes of a call that begins with those of `write`, if one request could have held them.
-fn whole(write: &Write, segments: &[Range<u64>], memory: &Memory) -> Option<Bytes> {
+/// The length of the call that begins with `write`, if one request could have held it.
+fn length_of_call(write: &Write, segments: &[Range<u64>]) -> Option<usize> {
     let limits = String::from_utf8(read(write.thread, "limits")?).ok()?;
     let limit = limits.lines().find_map(|it| it.strip_prefix("Max file size"))?.split_whitespace().next()?;
     // The kernel would cut the call short at `RLIMIT_FSIZE`.
     let room = limit.parse().unwrap_or(u64::MAX).saturating_sub(write.offset);
-    let fits = total(segments) <= room.min(TRANSFER_BYTES_MAX as u64);
-    fits.then(|| memory.gather(segments))?.filter(|it| it.starts_with(&write.data)).map(Bytes::from)
+    usize::try_from(total(segments).min(room)).ok().filter(|length| *length <= TRANSFER_BYTES_MAX)
 }
 
 /// See [`Kernel::uses_direct_descriptor`](super::Kernel::uses_direct_descriptor). A ring's entries may be hidden or reused,
