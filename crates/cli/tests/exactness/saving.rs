@@ -87,7 +87,7 @@ while os.write(1, b'.') and (index := os.read(0, 1)):
 ";
 
 /// The files are another process's. Each child of this one, by whichever test, would close and unmap them as it starts,
-/// and that is the known bug of the next test.
+/// which is the scene of the next test.
 #[test]
 fn stores_are_saved_while_those_to_another_file_are_held_up() {
     let farm = Farm::new(1);
@@ -121,11 +121,6 @@ fn stores_are_saved_while_those_to_another_file_are_held_up() {
 
 #[test]
 fn stores_are_saved_while_a_close_of_another_file_is_held_up() {
-    let bug = "bug-one-file-stopped-the-saving-of-stores";
-    allmend_env::known_race(bug, "a store has stayed in the kernel", store_beside_a_file_that_is_held_up);
-}
-
-fn store_beside_a_file_that_is_held_up() {
     let farm = Farm::new(1);
     let node = farm.node(0);
     let [held, free] = ["held", "free"].map(|name| mapped(&farm, name));

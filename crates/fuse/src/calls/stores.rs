@@ -85,12 +85,15 @@ impl Adapter {
                 continue;
             }
             // Pages are not dropped just because the flusher is held up. A read may have pinned one, and would be lost.
-            let are_sent = beside(&mut saves, self.send_unless_held_up(&mut sending)).await.unwrap_or(true);
+            let are_sent = beside(&mut saves, self.send_unless_held_up(&mut sending)).await;
             for (inode, open) in self.mappers_with_pages().into_iter().filter(|(inode, _)| is_due(inode)) {
                 let save = Save { inode: inode.clone(), passed_over: Cell::default() };
                 under_way.borrow_mut().insert(inode.id, save);
                 saves.push(async move {
-                    self.take_stores(&inode, are_sent).await;
+                    if are_sent.is_none() {
+                        self.cache.kernel.send_dirty_pages_of(inode.id).await;
+                    }
+                    self.take_stores(&inode, are_sent.unwrap_or(true)).await;
                     // A failure stays to be reported through the descriptor.
                     _ = self.fs.flush(&open.handle).await;
                     under_way.borrow_mut().remove(&inode.id);

@@ -236,6 +236,10 @@ impl Kernel for Device {
         self.own_calls.syncfs().boxed_local()
     }
 
+    fn send_dirty_pages_of(&self, inode: NodeId) -> LocalBoxFuture<'static, ()> {
+        self.own_calls.write_back(inode).boxed_local()
+    }
+
     fn note_waiter(&self, thread: u32) {
         self.own_calls.note_waiter(thread);
     }

@@ -179,6 +179,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// The same for one inode, without the kernel's flusher. It drops no page, and does nothing if that cannot be reached.
+    fn send_dirty_pages_of(&self, _inode: NodeId) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
     /// Names a caller that has a file open or mapped, and is about to wait for such calls.
     fn note_waiter(&self, _thread: u32) {}
 

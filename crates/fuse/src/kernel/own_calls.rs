@@ -158,6 +158,11 @@ impl OwnCalls {
         async { call.await.1.is_some() }
     }
 
+    /// Starts a `sync_file_range`, which sends an inode's dirty pages from the calling thread.
+    pub fn write_back(&self, inode: NodeId) -> impl Future<Output = ()> + use<> {
+        self.spawn(move |shared| shared.call_apart(&*shared.reach(inode)?, write_back).1).map(drop)
+    }
+
     fn spawn<T: Send + 'static, F: FnOnce(&Shared) -> Option<T> + Send + 'static>(
         &self,
         work: F,
@@ -278,6 +283,12 @@ fn syncfs(root: &OwnedFd) -> Option<()> {
     // The node knows best which pages have failed.
     _ = rustix::fs::syncfs(root);
     Some(())
+}
+
+fn write_back(file: &OwnedFd) -> Option<()> {
+    let file = open_to_read(file)?;
+    // SAFETY: the call takes no pointer.
+    (unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) } == 0).then_some(())
 }
 
 fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {
