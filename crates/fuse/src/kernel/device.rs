@@ -80,6 +80,17 @@ impl Device {
     pub async fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
         receive(&self.fd, buffer).await
     }
+
+    /// The same, but `None` also if no request is waiting.
+    pub fn try_receive<'a>(&self, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
+        loop {
+            match rustix::io::read(self.fd.get_ref(), &mut *buffer) {
+                Err(Errno::INTR | Errno::NOENT) => {}
+                Err(Errno::AGAIN | Errno::NODEV | Errno::CONNABORTED) => return None,
+                len => return Some(&buffer[..len.expect("a mounted device can be read")]),
+            }
+        }
+    }
 }
 
 impl AsFd for Device {

@@ -174,6 +174,7 @@ async fn serve(device: Device, adapter: Rc<Adapter>) {
             env::yield_now().await;
         }
         device.try_read().inspect(|request| adapter.accept(request));
+        adapter.catch_up(|| device.try_read().map(Into::into)).await;
     }
     std::future::pending().await
 }
