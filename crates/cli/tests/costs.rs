@@ -81,7 +81,7 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
     let stat = |pairs| {
         (0..pairs)
             .for_each(|_| assert!(node.path("assets/trees/oak").exists() && !node.path("absent").exists()));
-        pairs * (3 + 1)
+        pairs * 2
     };
     let before = node.counter("/fuse/calls/lookup");
     assert_eq!(before + stat(50), node.counter("/fuse/calls/lookup"));

@@ -81,6 +81,26 @@ impl Process {
         .await
     }
 
+    /// Opens `name` with `O_PATH`, in a directory that is reached by its handle. It says when it is `locked_out` of that.
+    pub async fn find_in_handle(&self, nodeid: u64, name: &str, locked_out: impl Fn()) -> Result<()> {
+        let parent = match nodeid {
+            crate::wire::ROOT => self.kernel.root.clone(),
+            _ => self.find_by_handle(nodeid).await?,
+        };
+        let place = Place { directory: parent.positive(), parent, name };
+        with_one_retry(async |again| {
+            self.trail.borrow_mut().paths[0] = vec![Step { directory: nodeid, found: Found::Unknown }];
+            self.permission(&place.directory, MAY_EXEC).await?;
+            if self.lookup_cached(&place, Intent::first(again)).await?.is_none() {
+                place.directory.lock.try_read().is_err().then(&locked_out);
+                let _shared = place.directory.lock.read().await;
+                self.lookup_locked(&place, Intent::first(again)).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// `filename_parentat`, which has one too.
     pub(crate) async fn find_parent<'a>(&self, path: Path<'a>, intent: Intent) -> Result<Place<'a>> {
         with_one_retry(async |again| self.walk_to_parent(path, intent.or_distrust(again)).await).await

@@ -60,11 +60,19 @@ pub(crate) struct Moves {
 pub struct Presence {
     fs: Weak<Fs>,
     pin: OnceCell<Pin>,
+    pinned: tokio::sync::Notify,
 }
 
 impl Presence {
     pub(crate) fn new(fs: &Fs, pin: Pin) -> Self {
-        Self { fs: fs.this.clone(), pin: pin.into() }
+        Self { fs: fs.this.clone(), pin: pin.into(), pinned: Default::default() }
+    }
+
+    /// Waits until the lock table lists it.
+    pub async fn registered(&self) {
+        if self.pin.get().is_none() {
+            self.pinned.notified().await;
+        }
     }
 }
 
@@ -83,18 +91,27 @@ impl Fs {
         if dir.creator() == Some(self.cluster.me()) {
             return None;
         }
-        let presence = Rc::new(Presence { fs: self.this.clone(), pin: OnceCell::new() });
+        let presence =
+            Rc::new(Presence { fs: self.this.clone(), pin: OnceCell::new(), pinned: Default::default() });
         let (fs, wanted) = (self.this.upgrade()?, Rc::downgrade(&presence));
         spawn(async move {
             let (_turn, key) = (fs.background_turn()?, Lock::Presence(dir.block()).key());
             let guard = fs.take_lock(key, Mode::Shared).await.ok()?;
             match wanted.upgrade() {
-                Some(presence) => _ = presence.pin.set(guard.pin()),
+                Some(presence) => {
+                    _ = presence.pin.set(guard.pin());
+                    presence.pinned.notify_waiters();
+                }
                 None => fs.locks.forget(key),
             }
             Some(())
         });
         Some(presence)
+    }
+
+    /// Whether no other node can change `file` before a recall that has yet to begin.
+    pub fn will_recall(&self, file: FileId) -> bool {
+        self.shared_at_once(file).is_some_and(|locked| allmend_env::now() < self.valid_until(&locked))
     }
 
     /// Tells the other nodes that this one is about to move `dir`.

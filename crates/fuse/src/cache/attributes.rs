@@ -13,23 +13,38 @@
 //! earlier timeout instead of step 1, and is stored as `rights` describes. That is why timeouts are short. Nothing is
 //! lost by that: every call that names a file by its path sends a `LOOKUP`, which renews them.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Bug, Instant, Pace, now, planted, sleep, sleep_until, spawn};
+use allmend_env::{Bug, Instant, Pace, now, planted, sleep, sleep_until, spawn, wall_clock};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Entry, Permissions};
 
 use super::inodes::{File, Inode};
-use super::receipts::WAIT_MAX;
+use super::receipts::{Receipts, WAIT_MAX};
 use super::rights::{StoredRights, rights_in};
 use super::{Cache, count};
 use crate::kernel::abi;
+use crate::kernel::dead_man::Slot;
 use crate::kernel::reply::Timeout;
+use crate::trial::TRIAL;
 
 const TIMEOUT: Duration = Duration::from_millis(20);
+
+/// That of a directory which has changed lately.
+const BUSY_DIRECTORY_TIMEOUT: Duration = Duration::from_millis(100);
+
+/// What has not changed for so many seconds is *quiet*, and gets a *long* timeout: one that is ended, not waited out.
+const QUIET_SECONDS: i64 = 2;
+
+/// The same for an inode that has had one ended.
+const QUIET_AGAIN_SECONDS: i64 = 30;
+
+/// How long the node's own `stat` is waited for when it ends a long timeout, and how often it is tried.
+const ENDING_MAX: Duration = Duration::from_millis(50);
+const ENDING_TRIES: usize = 4;
 
 /// The kernel rounds a timeout up to whole ticks, and honours it through the last one.
 pub(super) const ROUNDING_MAX: Duration = Duration::from_millis(20);
@@ -65,6 +80,19 @@ pub struct Attributes {
     pub is_losing_link: Cell<bool>,
     /// How often they have been expired. That makes the kernel discard the replies that are on their way.
     expiries: Cell<u64>,
+    expired_at: Cell<Instant>,
+    /// The thread whose next request shows that `told` has been stored.
+    stored_by: Cell<Option<u32>>,
+    /// A thread that has had a reply since they were last expired, so that this cannot have crossed its next request.
+    uncrossed: Cell<Option<u32>>,
+    /// Whether a long timeout may be running, and what is held while the node ends it.
+    is_long: Cell<bool>,
+    was_long: Cell<bool>,
+    ending: tokio::sync::Mutex<()>,
+    /// Its place in the dead man's switch, until they are next expired.
+    slot: RefCell<Option<Slot>>,
+    /// Of a directory, the replies that have given it a short timeout.
+    grants: Receipts,
 }
 
 impl Attributes {
@@ -80,6 +108,14 @@ impl Attributes {
             is_placeholder: false,
             is_losing_link: false.into(),
             expiries: 0.into(),
+            expired_at: Instant::ZERO.into(),
+            stored_by: None.into(),
+            uncrossed: None.into(),
+            is_long: false.into(),
+            was_long: false.into(),
+            ending: Default::default(),
+            slot: None.into(),
+            grants: Default::default(),
         }
     }
 
@@ -118,6 +154,9 @@ impl Attributes {
     pub(super) fn expired(&self) {
         self.needs_expiry.set(false);
         count(&self.expiries);
+        self.expired_at.set(now());
+        self.slot.take();
+        self.uncrossed.take();
         self.rights.crossed_for.take();
     }
 
@@ -127,8 +166,19 @@ impl Attributes {
     }
 
     /// Notes that the inode may hold something else than `told`.
-    pub(super) fn unsettle(&self) {
+    pub fn unsettle(&self) {
         self.settled_from.set(None);
+        self.stored_by.take();
+    }
+
+    pub fn is_ending(&self) -> bool {
+        self.ending.try_lock().is_err()
+    }
+
+    /// This compares two nodes' clocks, so it is good only for a guess.
+    pub fn is_quiet(&self) -> bool {
+        allmend_format::inode::Time::from(wall_clock()).seconds().saturating_sub(self.told().ctime)
+            > if self.was_long.get() { QUIET_AGAIN_SECONDS } else { QUIET_SECONDS }
     }
 
     /// Waits until the last timeout has ended.
@@ -139,7 +189,11 @@ impl Attributes {
     }
 
     fn timeout_may_be_running(&self) -> bool {
-        self.timeout_end.get() != Instant::ZERO && now() < self.timeout_end.get() + LATE_MAX
+        let has_ended = |since: Instant| since + BUSY_DIRECTORY_TIMEOUT + ROUNDING_MAX <= now();
+        self.is_long.get()
+            || self.timeout_end.get() != Instant::ZERO
+                && now() < self.timeout_end.get() + LATE_MAX
+                && !self.grants.in_since().is_some_and(has_ended)
     }
 }
 
@@ -175,17 +229,23 @@ impl Cache {
         may_be_check: bool,
     ) -> (abi::Attr, Timeout) {
         inode.attributes.learn(new);
+        if inode.attributes.is_ending() && !inode.attributes.rights.may_differ() {
+            // This reply would make the kernel discard the node's own.
+            drop(Box::pin(inode.attributes.ending.lock()).await);
+            return self.discard(inode, new, thread);
+        }
         if inode.attributes.rights.may_differ() {
             self.kernel.note_waiter(thread);
             let are_stored = match may_be_check {
                 true => Box::pin(self.insist_on_rights(inode)).await,
                 false => Box::pin(self.store_rights(inode)).await,
             };
-            if are_stored {
-                return self.discard(inode, new, thread);
-            }
+            return match are_stored {
+                true => self.discard(inode, new, thread),
+                false => self.choose_step(inode, new, Instant::ZERO, thread, false),
+            };
         }
-        self.choose_step(inode, new, valid_until, thread)
+        self.choose_step(inode, new, valid_until, thread, may_be_check)
     }
 
     /// [`Cache::tell`], unless that would have to [store rights](Cache::store_rights) first.
@@ -193,7 +253,7 @@ impl Cache {
         let new = to_wire(attr);
         inode.attributes.learn(new);
         (!inode.attributes.rights.may_differ())
-            .then(|| self.choose_step(inode, new, attr.valid_until, thread))
+            .then(|| self.choose_step(inode, new, attr.valid_until, thread, false))
     }
 
     /// Makes the reply that is due, of the three steps.
@@ -203,8 +263,13 @@ impl Cache {
         new: abi::Attr,
         valid_until: Instant,
         thread: u32,
+        is_getattr: bool,
     ) -> (abi::Attr, Timeout) {
         let state = &inode.attributes;
+        // A second `LOOKUP` shows nothing. The kernel may have thrown the first reply away, and make the inode from this.
+        if is_getattr && state.stored_by.get() == Some(thread) {
+            state.settled_from.set(Some(Instant::ZERO));
+        }
         let is_regular = new.mode & libc::S_IFMT == libc::S_IFREG;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
@@ -215,7 +280,7 @@ impl Cache {
             state.rights.are_behind.set(false);
             inode.size.forget_others(new.size);
             inode.size.may_become(new.size);
-            return (new, self.grant(state, valid_until));
+            return (new, self.grant(inode, self.may_open_until(inode, valid_until), thread, is_getattr));
         }
         let must_be_stored = state.rights.are_behind.get();
         if would_resize() || !must_be_stored && state.timeout_may_be_running() {
@@ -231,6 +296,14 @@ impl Cache {
             && (!must_be_stored || state.rights.is_in_lull(self.receipts.expect(thread)))
         {
             state.settled_from.set(Some(now() + LATE_MAX));
+        }
+        let is_recent = state.uncrossed.replace(Some(thread)) != Some(thread)
+            && now() < state.expired_at.get() + LATE_MAX;
+        let may_be_crossed = must_be_stored || inode.writers.get() > 0 || is_recent;
+        // The next change of mode would have to wait the timeout out.
+        let has_new_rights = state.rights.last_change.get().is_some_and(|(at, _)| at.elapsed() < LATE_MAX);
+        if TRIAL.settle && thread != 0 && !may_be_crossed && !has_new_rights && state.told() == new {
+            state.stored_by.set(Some(thread));
         }
         self.offer(inode, new, thread);
         (new, Timeout::NONE)
@@ -339,7 +412,7 @@ impl Cache {
     /// The kernel expects only some of what a call on this node does to them, only in the inode that the call
     /// went through, and only once the caller runs again. By then another node may have seen the change.
     pub async fn expire_attributes(&self, file: &File) {
-        if !file.any_inode(|inode| inode.attributes.needs_expiry()) {
+        if !file.any_inode(|inode| inode.attributes.needs_expiry() || inode.attributes.is_long.get()) {
             return;
         }
         let (give_up, pace) = (now() + WAIT_MAX, Pace::default());
@@ -354,10 +427,57 @@ impl Cache {
             {
                 Box::pin(sleep(RETRY)).await;
             }
+            if inode.attributes.is_long.get() {
+                Box::pin(self.end_long_timeout(&inode)).await;
+            }
         }
     }
 
-    pub(super) fn try_expire(&self, inode: &Inode) -> bool {
+    /// The same for a directory whose names a call has changed through `dir`. The kernel marks its times invalid by itself
+    /// (`fuse_dir_changed`), and newer ones leave the gate open. Only a reply that is still on its way could undo that.
+    pub async fn expire_times(&self, dir: &Inode) {
+        let state = &dir.attributes;
+        if !TRIAL.own || dir.file.has_aliases() || state.is_long.get() || !state.grants.are_in() {
+            self.expire_attributes(&dir.file).await;
+        }
+    }
+
+    /// A notification leaves the timeout running, so step 1 would last for as long. Instead the node has the *old*
+    /// attributes stored once more, with no timeout, before the change has returned.
+    async fn end_long_timeout(&self, inode: &Inode) {
+        let state = &inode.attributes;
+        let _ending = state.ending.lock().await;
+        count(&self.counters.timeouts_ended);
+        for _ in (0..ENDING_TRIES).take_while(|_| state.is_long.get() && self.is_known(inode)) {
+            let expiries = state.expiries.get();
+            self.stat_ourselves(inode, ENDING_MAX).await;
+            if state.expiries.get() == expiries {
+                break;
+            }
+        }
+        state.is_long.set(false);
+        state.was_long.set(true);
+    }
+
+    /// Whether the dead man's switch will expire the attributes and the ACLs of `inode`, and void a reply that follows at once.
+    fn cover(&self, inode: &Inode) -> bool {
+        let mut slot = inode.attributes.slot.borrow_mut();
+        if slot.is_none() {
+            *slot = self.kernel.slot_for(inode.id);
+        }
+        slot.as_ref().is_some_and(Slot::is_armed)
+    }
+
+    /// Lets the kernel keep the ACL in a reply that follows at once, if it can be taken back. The lock must be here.
+    pub fn keep_acl(&self, inode: &Inode) -> bool {
+        let is_wanted = inode.file.id.is_directory() || TRIAL.files && inode.attributes.is_quiet();
+        let is_kept =
+            TRIAL.acl && is_wanted && self.kernel.reaches_all() && (!TRIAL.switch || self.cover(inode));
+        inode.attributes.needs_expiry.update(|needs| needs || is_kept);
+        is_kept
+    }
+
+    pub fn try_expire(&self, inode: &Inode) -> bool {
         count(&self.counters.attributes_expired);
         let is_expired = self.kernel.expire_attributes(inode.id);
         if is_expired {
@@ -366,13 +486,33 @@ impl Cache {
         is_expired
     }
 
-    fn grant(&self, state: &Attributes, valid_until: Instant) -> Timeout {
-        if state.is_placeholder || valid_until <= now() {
+    /// Only a `GETATTR` gets a long timeout, or opens a gate. The reply to a `LOOKUP` can make an inode anew, after a
+    /// notification has found none.
+    fn grant(&self, inode: &Inode, valid_until: Instant, thread: u32, is_getattr: bool) -> Timeout {
+        let (state, is_gate) = (&inode.attributes, inode.file.id.is_directory() && self.kernel.reaches_all());
+        let is_guess = state.is_placeholder && !(is_gate && TRIAL.names && inode.file.receipts.are_in());
+        if is_guess || valid_until <= now() || state.is_ending() || is_gate && TRIAL.names && !is_getattr {
             return Timeout::NONE;
         }
         state.needs_expiry.set(true);
-        state.timeout_end.set(now() + TIMEOUT + ROUNDING_MAX);
-        Timeout { length: TIMEOUT, deadline: valid_until }
+        let is_idle_file =
+            || TRIAL.files && self.kernel.reaches_all() && !inode.file.any_inode(|it| it.writers.get() > 0);
+        if TRIAL.quiet && is_getattr && (is_gate || is_idle_file()) && state.is_quiet() {
+            state.is_long.set(true);
+            // Whatever becomes of the node and its watchdog, no path from the root outlasts the lease.
+            let is_for_good = inode.id != abi::NodeId::ROOT && self.cover(inode);
+            return if is_for_good {
+                Timeout::FOR_GOOD
+            } else {
+                Timeout { deadline: valid_until, ..Timeout::FOR_GOOD }
+            };
+        }
+        if inode.file.id.is_directory() {
+            state.grants.add(self.receipts.expect(thread));
+        }
+        let length = if is_gate && TRIAL.quiet { BUSY_DIRECTORY_TIMEOUT } else { TIMEOUT };
+        state.timeout_end.set(now() + length + ROUNDING_MAX);
+        Timeout { length, deadline: valid_until }
     }
 }
 

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::attributes::Attributes;
+use super::names::Trusted;
 use super::pages::{Filled, Pages};
 use super::receipts::Receipts;
 use super::size::Size;
@@ -36,6 +37,7 @@ pub struct Inode {
     pub attributes: Attributes,
     pub size: Size,
     pub filled: Filled,
+    pub trusted: Trusted,
     /// The open descriptors, and of those the ones that can write and the ones of running programs.
     pub opens: Cell<u32>,
     pub writers: Cell<u32>,
@@ -68,6 +70,9 @@ pub struct File {
     pub(super) pages: OnceCell<Box<Pages>>,
     /// Of a directory, what makes its movers wait for this node.
     pub presence: OnceCell<Option<Rc<Presence>>>,
+    /// Of a directory, the calls here that are taking names out of it, and how often its names may have changed.
+    pub(super) changers: Cell<u32>,
+    pub(super) name_changes: Cell<u64>,
 }
 
 impl Inode {
@@ -193,7 +198,18 @@ impl Inodes {
     pub fn add(&mut self, id: FileId, attributes: Attributes) -> Rc<Inode> {
         let new_file = || {
             let (inodes, receipts, resizing, changes_beside_stores, pages, presence) = Default::default();
-            Rc::new(File { id, inodes, receipts, resizing, changes_beside_stores, pages, presence })
+            let (changers, name_changes) = Default::default();
+            Rc::new(File {
+                id,
+                inodes,
+                receipts,
+                resizing,
+                changes_beside_stores,
+                pages,
+                presence,
+                changers,
+                name_changes,
+            })
         };
         self.last_id += 1;
         let inode = Rc::new(Inode {
@@ -202,6 +218,7 @@ impl Inodes {
             size: Size::new(attributes.told().size),
             attributes,
             filled: Filled::default(),
+            trusted: Trusted::default(),
             opens: Cell::default(),
             writers: Cell::default(),
             executions: Cell::default(),
@@ -301,6 +318,7 @@ impl Inodes {
         }
         for name in inode.names.borrow().iter() {
             self.unlist(name);
+            self.by_id.get(&name.0).inspect(|dir| dir.trusted.forget(&name.1, id));
         }
         if let Some(parent) = self.parents.get_mut(&id) {
             parent.was = Some(inode.file.id);

@@ -139,6 +139,10 @@ impl StoredRights {
 }
 
 impl Inode {
+    pub fn has_size_as_told(&self) -> bool {
+        self.size.is_exactly(self.attributes.told().size)
+    }
+
     /// Whether the node is storing a mode or an owner, and can do so without moving the size.
     pub fn lacks_only_rights(&self) -> bool {
         let state = &self.attributes.rights;

@@ -36,6 +36,14 @@ impl Adapter {
         if !inode.file.id.is_directory() {
             return all.await.map(Learnt::All);
         }
+        if crate::trial::TRIAL.hint
+            && self.fs.remembered_permissions(inode.file.id).is_some()
+            && self.cache.kernel.shows_no_times(thread)
+            && Box::pin(self.is_at_home(inode)).await
+            && let Some(rights) = self.fs.remembered_permissions(inode.file.id)
+        {
+            return Ok(Learnt::Rights(rights));
+        }
         let hurry_until = &inode.attributes.rights.hurry_until;
         let rights = async || Box::pin(self.rights_for_check(inode, thread)).await;
         let in_the_end = async {

@@ -289,6 +289,7 @@ impl Adapter {
         if self.following.being_renamed.borrow().contains(&inode.id) || !inode.file.receipts.are_in() {
             return Walk::Thwarted;
         }
+        self.cache.distrust(&inode.file);
         let before = inode.name();
         let offer = Offer { inode: inode.clone(), made: None, patience };
         self.following.offers.borrow_mut().insert(thread, offer);

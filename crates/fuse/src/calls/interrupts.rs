@@ -229,6 +229,12 @@ impl Adapter {
         waiting.interrupt.raise();
         // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.
         waiting.flush.iter().for_each(|flush| self.end_locks(flush));
+        // The kernel may be told of a failure, though the call has changed its directory.
+        if let Some(dir) = self.inode(NodeId(waiting.header.node)).ok().filter(|it| it.file.id.is_directory())
+        {
+            self.cache.doubt_names(&dir.file, |_| true);
+            self.cache.try_expire(&dir);
+        }
         let is_made = self.interrupts.made.borrow().contains(&waiting.header.unique);
         self.cache
             .kernel

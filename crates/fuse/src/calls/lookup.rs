@@ -22,6 +22,7 @@ use crate::cache::{Attributes, placeholder, to_wire};
 use crate::kernel::Purpose;
 use crate::kernel::reply::{Entry, Reply};
 use crate::kernel::request::Request;
+use crate::trial::TRIAL;
 
 /// How long the attributes of a directory that is new to the kernel are waited for.
 const PATIENCE: Duration = Duration::from_millis(30);
@@ -82,7 +83,7 @@ impl Adapter {
         let (sender, is_retrying) = (self.sender(request), self.retries.is_retrying(request));
         let obstacle = self.retries.obstacle(request, name);
         let (thread, mut finds, mut may_fetch) = (request.header.thread, 0, None);
-        let mut minds_owner = None;
+        let (mut minds_owner, version) = (None, parent.file.names_version());
         let (mut source, mut compared) = (self.source_before(name, request), Vec::new());
         // A move that is announced before its directory has an inode finds nothing to put right.
         let (Found { mut entry, handle }, is_private, missed) = loop {
@@ -170,7 +171,29 @@ impl Adapter {
             self.note_fetch(&inode, name, parent.file.id, thread);
         }
         let sighting = if is_private { Sighting::Private } else { Sighting::Shared(inode.id) };
-        Ok((Entry::new(inode.id, attributes), sighting, entry.kind))
+        let is_worth_it = match entry.kind {
+            FileKind::Directory => !inode.file.any_inode(|it| self.following.is_followed(it)),
+            FileKind::Regular if TRIAL.files => {
+                !inode.attributes.is_placeholder
+                    && inode.attributes.is_quiet()
+                    && parent.attributes.is_quiet()
+                    && entry.attr.is_some_and(|attr| now() < attr.valid_until)
+                    && self.fs.will_recall(entry.file)
+            }
+            _ => false,
+        };
+        let is_sure = now() < entry.valid_until
+            && version.is_some_and(|version| parent.file.names_version() == Some(version))
+            && !parent.trusted.are_in_doubt()
+            && !inode.attributes.is_made_up()
+            && !inode.attributes.rights.may_differ()
+            && inode.name().as_ref() == Some(name);
+        let reply = Entry::new(inode.id, attributes);
+        let reply = match TRIAL.names && is_worth_it && is_sure && self.cache.kernel.reaches_all() {
+            true => reply.with_dentry(self.cache.trust(parent, &name.1, &inode, thread)),
+            false => reply,
+        };
+        Ok((reply, sighting, entry.kind))
     }
 
     /// Whether `sender` lacks the right to take `victim` out of `dir`. A private inode costs the directory its dentry,

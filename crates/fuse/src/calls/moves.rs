@@ -194,8 +194,22 @@ impl Adapter {
     /// Notes that `thread` is being told of an inode that is new to the kernel.
     pub(super) fn note_new_inode(&self, inode: &Inode, thread: u32) {
         if can_move(inode) {
-            inode.file.presence.get_or_init(|| self.fs.be_present_in(inode.file.id));
+            if !(crate::trial::TRIAL.presence && self.fs.will_recall(inode.file.id)) {
+                inode.file.presence.get_or_init(|| self.fs.be_present_in(inode.file.id));
+            }
             inode.file.receipts.add(self.cache.receipts.expect(thread));
+        }
+    }
+
+    /// Nobody moves a directory without its lock. So a node that has that registers only when it is recalled.
+    pub(crate) async fn stay_present_in(&self, dir: &crate::cache::inodes::File) {
+        if dir.presence.get().is_none() && dir.any_inode(can_move) {
+            let presence = dir.presence.get_or_init(|| self.fs.be_present_in(dir.id));
+            _ = timeout(
+                BRIEFLY,
+                futures::future::OptionFuture::from(presence.as_ref().map(|it| it.registered())),
+            )
+            .await;
         }
     }
 
@@ -347,6 +361,7 @@ impl Adapter {
         let is_look = matches!(self.cache.kernel.purpose(thread).await, Purpose::Look { .. });
         let is_second_try = self.retries.is_retrying(request) || self.following.has_fetched(thread);
         if is_look && !is_second_try && !self.lies_above(stray, name.0) {
+            stray.file.receipts.wait(&*self.cache.kernel).await;
             return true;
         }
         // If the dentry is here already, an alias would displace it.

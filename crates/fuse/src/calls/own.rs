@@ -12,7 +12,7 @@ use rustix::io::Errno;
 
 use super::xattrs::{last_acl, sized};
 use super::{Adapter, Answer, errno};
-use crate::cache::inodes::Inode;
+use crate::cache::inodes::{Inode, Name};
 use crate::kernel::abi::{Attr, Opcode, OpenOut, XattrIn, opened};
 use crate::kernel::own_calls::inode_named;
 use crate::kernel::reply::{Entry, Reply, Timeout};
@@ -36,17 +36,25 @@ impl Adapter {
             }
             Opcode::Read | Opcode::Flush => Ok(Reply::Empty),
             Opcode::Lookup => {
-                let named = inode_named(&request.take_name()?).and_then(|id| self.inode(id).ok());
+                let name = request.take_name()?;
+                if inode_named(&name).is_none() {
+                    return self.repeat_name((inode.id, name), thread);
+                }
+                let named = inode_named(&name).and_then(|id| self.inode(id).ok());
                 let inode = named
                     .filter(|inode| self.cache.is_in_use(inode) && !inode.file.id.is_directory())
                     .ok_or(Errno::NOENT)?;
                 self.cache.inodes.borrow().repeat(&inode);
                 Ok(Reply::Entry(Entry::new(inode.id, self.cache.tell_nothing(&inode, thread))))
             }
+            Opcode::Getattr if self.cache.kernel.is_to_send_back(thread, inode.id) => Err(Errno::STALE),
             Opcode::Getattr => {
                 let is_stat = self.cache.kernel.is_own_stat(thread);
                 let is_regular = inode.attributes.told().mode & libc::S_IFMT == libc::S_IFREG;
                 let (attributes, timeout) = match is_stat {
+                    true if inode.attributes.is_ending() && (!is_regular || inode.has_size_as_told()) => {
+                        self.cache.tell_to_store(inode, thread)
+                    }
                     true if is_regular && self.cache.is_in_use(inode) && !inode.lacks_only_rights() => {
                         return inode.attributes.rights.answer_own_stat(self.own_stat(inode, thread)).await;
                     }
@@ -65,6 +73,19 @@ impl Adapter {
             }
             _ => Err(Errno::ACCESS),
         }
+    }
+
+    /// Ends a dentry's timeout, by a reply that says what the kernel believes and has none. Another answer would drop it.
+    fn repeat_name(&self, name: Name, thread: u32) -> Answer {
+        let inodes = self.cache.inodes.borrow();
+        // After this error every kernel leaves the dentry as it is.
+        inodes.get(name.0).and_then(|dir| dir.trusted.get(&name.1)).ok_or(Errno::NOMEM)?;
+        let known = inodes.called(&name).filter(|it| !self.following.is_adrift(it)).ok_or(Errno::NOENT)?;
+        inodes.repeat(known);
+        if known.file.id.is_directory() {
+            known.file.receipts.add(self.cache.receipts.expect(thread));
+        }
+        Ok(Reply::Entry(Entry::new(known.id, self.cache.discard(known, known.attributes.told(), thread))))
     }
 
     /// The one reply that gives an open inode a smaller size.

@@ -62,6 +62,7 @@ pub mod feature {
     pub const EXPLICIT_INVAL_DATA: u64 = 1 << 25;
     pub const HANDLE_KILLPRIV_V2: u64 = 1 << 28;
     pub const INIT_EXT: u64 = 1 << 30;
+    pub const HAS_EXPIRE_ONLY: u64 = 1 << 35;
     pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
     pub const REQUEST_TIMEOUT: u64 = 1 << 42;
     pub const HAS_SYNCFS: u64 = 1 << 44;
@@ -71,6 +72,7 @@ pub mod feature {
 pub mod opened {
     pub const DIRECT_IO: u32 = 1 << 0;
     pub const KEEP_CACHE: u32 = 1 << 1;
+    pub const NO_FLUSH: u32 = 1 << 5;
 }
 
 /// Which fields of a [`SetattrIn`] count.

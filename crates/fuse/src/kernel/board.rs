@@ -16,6 +16,7 @@ use allmend_env::Instant;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
 use super::abi::NodeId;
+use super::dead_man::{Message, SLOTS};
 
 /// One for each descriptor. The node itself would need gigabytes for more.
 const PLACES: usize = 1 << 22;
@@ -41,6 +42,9 @@ pub struct Notices {
     lists: [Places; 2],
     /// The thread of each seek.
     seekers: [AtomicU32; PLACES],
+    /// See [`dead_man`](super::dead_man).
+    pub(super) slots: [Message; SLOTS],
+    pub(super) slots_used: AtomicU64,
 }
 
 struct Places {
@@ -101,6 +105,14 @@ impl Drop for Posted {
 }
 
 impl Notices {
+    /// Expires the attributes that may outlast the lease. This never blocks.
+    pub fn send_slots(&self, device: impl std::os::fd::AsFd) {
+        for slot in &self.slots[..self.slots_used.load(SeqCst) as usize] {
+            let words = slot.each_ref().map(|word| word.load(SeqCst));
+            _ = rustix::io::write(&device, zerocopy::IntoBytes::as_bytes(&words));
+        }
+    }
+
     pub fn silent_from(&self) -> Instant {
         Instant::ZERO + std::time::Duration::from_nanos(self.silent_from_nanos.load(SeqCst))
     }

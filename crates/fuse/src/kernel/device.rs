@@ -22,6 +22,7 @@ use zerocopy::IntoBytes;
 
 use super::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use super::board::{Board, Posted};
+use super::dead_man::{DeadMan, Slot};
 use super::mountpoint::Mountpoint;
 use super::notification::Notification;
 use super::notifier::Notifier;
@@ -48,6 +49,8 @@ pub struct Device {
     notifier: Notifier,
     procfs: Procfs,
     pub board: Rc<Board>,
+    pub dead_man: Rc<DeadMan>,
+    reaches_all: bool,
     own_calls: OwnCalls,
     connection: u32,
     /// Where it is mounted.
@@ -59,7 +62,8 @@ impl Device {
     pub fn new(fd: OwnedFd, procfs: Procfs, mountpoint: &Mountpoint) -> io::Result<Self> {
         rustix::io::ioctl_fionbio(&fd, true)?;
         let fd = Arc::new(fd);
-        let notifier = Notifier::new(fd.clone());
+        let (notifier, board) = (Notifier::new(fd.clone()), Board::new()?);
+        let dead_man = DeadMan::new(board.clone(), &fd);
         // SAFETY: an `Arc<OwnedFd>` keeps one and the same descriptor open for as long as it lives.
         let fd = unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE | Interest::ERROR) }?;
         let connection = mountpoint.connection();
@@ -69,7 +73,9 @@ impl Device {
             timeouts: Timeouts::new()?,
             notifier,
             procfs,
-            board: Board::new()?,
+            board,
+            dead_man,
+            reaches_all: super::own_calls::may_open_handles(),
             own_calls,
             connection,
             path: mountpoint.path().to_owned(),
@@ -119,6 +125,26 @@ impl Kernel for Device {
 
     fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool> {
         self.notifier.start(notification).boxed_local()
+    }
+
+    fn reaches_all(&self) -> bool {
+        self.reaches_all
+    }
+
+    fn revalidate(&self, dir: NodeId, name: Bytes) -> LocalBoxFuture<'static, bool> {
+        self.own_calls.revalidate(dir, name).boxed_local()
+    }
+
+    fn is_to_send_back(&self, thread: u32, dir: NodeId) -> bool {
+        self.own_calls.is_to_send_back(thread, dir)
+    }
+
+    fn slot_for(&self, inode: NodeId) -> Option<Slot> {
+        self.dead_man.slot_for(inode)
+    }
+
+    fn shows_no_times(&self, thread: u32) -> bool {
+        purposes::shows_no_times(thread)
     }
 
     fn has_request(&self) -> bool {

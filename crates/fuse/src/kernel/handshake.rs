@@ -27,8 +27,11 @@ const REQUIRED: u64 = feature::ASYNC_READ
     | feature::MAX_PAGES
     | feature::HANDLE_KILLPRIV_V2;
 const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::CACHE_SYMLINKS;
-const WANTED: u64 =
-    IN_OLDEST_KERNEL | feature::INIT_EXT | feature::DIRECT_IO_ALLOW_MMAP | feature::HAS_SYNCFS;
+const WANTED: u64 = IN_OLDEST_KERNEL
+    | feature::INIT_EXT
+    | feature::HAS_EXPIRE_ONLY
+    | feature::DIRECT_IO_ALLOW_MMAP
+    | feature::HAS_SYNCFS;
 
 /// How the kernel differs from Linux 5.14.
 #[derive(Clone, Copy, Debug)]
@@ -39,6 +42,8 @@ pub struct Features {
     pub drops_after_write_back: bool,
     /// Whether `sync` reaches the node through a [relay](super::sync_relay), and in no other way.
     pub needs_sync_relay: bool,
+    /// Whether a notification can end a dentry's timeout without dropping it.
+    pub expires_dentries: bool,
 }
 
 /// Answers the kernel's first request. With `oldest_kernel`, it agrees to nothing newer than Linux 5.14.
@@ -49,6 +54,7 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
     kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
     Ok(Features {
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
+        expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         drops_after_write_back: minor >= 44,
         needs_sync_relay: minor >= 45 && !oldest_kernel && features & feature::HAS_SYNCFS == 0,
     })

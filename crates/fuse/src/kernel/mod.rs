@@ -6,6 +6,7 @@ mod apart;
 pub mod board;
 mod callers;
 mod combing;
+pub mod dead_man;
 mod descriptors;
 pub mod device;
 mod dialects;
@@ -63,6 +64,32 @@ pub trait Kernel {
 
     /// Whether a request is waiting to be received.
     fn has_request(&self) -> bool;
+
+    /// Whether the node can reach any inode by a call of its own, without a lock of the kernel's.
+    fn reaches_all(&self) -> bool {
+        false
+    }
+
+    /// Has the kernel ask for `name` in `dir` though it trusts that, by a walk that is sent back once (`LOOKUP_REVAL`).
+    /// The attributes of `dir` must be invalid. False if that could not be done.
+    fn revalidate(&self, _dir: NodeId, _name: Bytes) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
+    /// Whether `thread` is such a walk, and has come to the gate of `dir` for the first time.
+    fn is_to_send_back(&self, _thread: u32, _dir: NodeId) -> bool {
+        false
+    }
+
+    /// A place for `inode` in the [dead man's switch](dead_man).
+    fn slot_for(&self, _inode: NodeId) -> Option<dead_man::Slot> {
+        None
+    }
+
+    /// Whether the system call of `thread` is known, at a glance, to show no directory's times.
+    fn shows_no_times(&self, _thread: u32) -> bool {
+        false
+    }
 
     /// Leaves the requests under way unanswered `until` then if this process dies. False if the connection has ended.
     fn keep_callers(&self, _until: allmend_env::Instant) -> bool {

@@ -62,6 +62,8 @@ struct State {
     threads: HashSet<u32>,
     /// Those of them that are in a `statx` that must send a request.
     stats: HashSet<u32>,
+    /// Those that are to revalidate a name: its directory, and how often they have come to its gate.
+    walks: HashMap<u32, (NodeId, u32)>,
     /// The last callers that have had to wait for a size, latest first.
     callers: VecDeque<u32>,
     /// The inodes that calls under way have reached. Another lookup would make the kernel discard the reply to those.
@@ -122,6 +124,50 @@ impl OwnCalls {
             Some(shared.call_apart(&*shared.reach(inode)?, stat).0)
         });
         call.map(|(outer, inner)| inner.unwrap_or(outer))
+    }
+
+    /// See [`Kernel::revalidate`](super::Kernel::revalidate).
+    pub fn revalidate(&self, dir: NodeId, name: bytes::Bytes) -> impl Future<Output = bool> + use<> {
+        let (shared, walker) = (self.shared.clone(), Arc::new(std::sync::OnceLock::new()));
+        let known = walker.clone();
+        let walk = self.spawn(move |shared| {
+            let place = shared.reach_by(dir, false)?;
+            let thread = *known.get_or_init(|| rustix::thread::gettid().as_raw_pid() as u32);
+            shared.state().walks.insert(thread, (dir, 0));
+            let how = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            _ = rustix::fs::openat(&*place, &name[..], how, Mode::empty());
+            shared.state().walks.remove(&thread).filter(|(_, gates)| *gates >= 2)
+        });
+        // A walk that finds no dentry waits for the directory's lock (`lookup_slow`). It has nothing left to do.
+        let found_none = async move {
+            let is_locked_out = |thread: &u32| {
+                shared.state().walks.get(thread).is_some_and(|(_, gates)| *gates >= 2)
+                    && super::procfs::read(thread, "status")
+                        .is_some_and(|it| it.windows(8).any(|it| it == b"State:\tD"))
+            };
+            let mut streak = 0;
+            while streak < 3 {
+                allmend_env::sleep(std::time::Duration::from_millis(5)).await;
+                streak = if walker.get().is_some_and(is_locked_out) { streak + 1 } else { 0 };
+            }
+        };
+        async {
+            tokio::select! {
+                biased;
+                (_, walked) = walk => walked.is_some(),
+                () = found_none => true,
+            }
+        }
+    }
+
+    /// See [`Kernel::is_to_send_back`](super::Kernel::is_to_send_back).
+    pub fn is_to_send_back(&self, thread: u32, dir: NodeId) -> bool {
+        self.shared.state().walks.get_mut(&thread).filter(|(goal, _)| *goal == dir).is_some_and(
+            |(_, gates)| {
+                *gates += 1;
+                *gates == 1
+            },
+        )
     }
 
     /// Starts to read `bytes` into no memory at all. The result is whether each read got as far as to notice that.
@@ -239,7 +285,10 @@ impl Shared {
 
     /// Any file of the mount does as well as its root, for a file handle.
     fn held_by_caller(&self) -> Option<OwnedFd> {
-        self.files_of_callers("fd").chain(self.files_of_callers("map_files")).next()
+        let callers = self.state().callers.clone();
+        let entered =
+            callers.into_iter().filter_map(|it| self.root_at(Path::new(&format!("/proc/{it}/cwd"))));
+        entered.chain(self.files_of_callers("fd")).chain(self.files_of_callers("map_files")).next()
     }
 
     /// An ordinary user may not open what is in `map_files`.
@@ -305,9 +354,19 @@ fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {
     })
 }
 
+/// Whether this process has `CAP_DAC_READ_SEARCH` on the host.
+pub fn may_open_handles() -> bool {
+    let is_capable = |it: rustix::thread::CapabilitySets| it.effective.bits() >> 2 & 1 != 0;
+    rustix::thread::capabilities(None).is_ok_and(is_capable)
+        && std::fs::read_to_string("/proc/self/uid_map").is_ok_and(|map| map.contains("4294967295"))
+}
+
 /// It takes `CAP_DAC_READ_SEARCH`.
 fn by_handle(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
-    let root = open_to_read(root)?;
+    open_handle(open_to_read(root)?, inode)
+}
+
+pub(super) fn open_handle(root: impl AsRawFd, inode: NodeId) -> Option<OwnedFd> {
     let mut handle = [12, HANDLE_TYPE, (inode.0 >> 32) as u32, inode.0 as u32, 0];
     let how = libc::O_PATH | libc::O_CLOEXEC;
     // SAFETY: `handle` is a whole `file_handle`, and outlives the call.

@@ -134,6 +134,21 @@ fn never_stats(number: libc::c_long, arguments: [u64; 6]) -> bool {
     }
 }
 
+/// See [`Kernel::shows_no_times`](super::Kernel::shows_no_times). A worker of io_uring shows the call in which it was
+/// started, but has no stack pointer.
+pub fn shows_no_times(thread: u32) -> bool {
+    let line = read(thread, "syscall").and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
+    match line.split(' ').next().and_then(|it| it.parse().ok()).filter(|_| !line.ends_with(" 0x0 0x0\n")) {
+        Some(libc::SYS_openat | libc::SYS_unlinkat | libc::SYS_mkdirat | libc::SYS_linkat) => true,
+        Some(libc::SYS_renameat | libc::SYS_renameat2 | libc::SYS_fchmodat | libc::SYS_utimensat) => true,
+        #[cfg(target_arch = "x86_64")]
+        Some(libc::SYS_open | libc::SYS_unlink | libc::SYS_mkdir | libc::SYS_rmdir) => true,
+        #[cfg(target_arch = "x86_64")]
+        Some(libc::SYS_rename | libc::SYS_link | libc::SYS_chmod) => true,
+        _ => false,
+    }
+}
+
 /// Whether `path` has `..` among its names.
 pub fn climbs(path: &[u8]) -> bool {
     path.split(|byte| *byte == b'/').any(|name| name == b"..")

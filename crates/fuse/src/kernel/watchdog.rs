@@ -142,6 +142,7 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
             let pause = libc::timespec { tv_sec: pause.as_secs() as _, tv_nsec: pause.subsec_nanos() as _ };
             signal = libc::sigtimedwait(&awaited, ptr::null_mut(), &pause);
         }
+        notices.send_slots(self::device());
         if now() < notices.callers_kept_until() {
             sweep(notices, drop_pages, thread::sleep, true, Instant::ZERO);
             thread::sleep(notices.callers_kept_until().saturating_duration_since(now()));

@@ -38,6 +38,8 @@ pub struct Machine {
     /// The threads that have made the node's own calls.
     own_threads: RefCell<BTreeSet<u32>>,
     own_stats: RefCell<BTreeSet<u32>>,
+    /// Those that are to revalidate a name: its directory, and how often they have come to its gate.
+    own_walks: Rc<RefCell<BTreeMap<u32, (NodeId, u32)>>>,
 }
 
 impl Machine {
@@ -62,6 +64,7 @@ impl Machine {
             files: RefCell::new(BTreeMap::from([(ROOT, fs.root())])),
             own_threads: RefCell::default(),
             own_stats: RefCell::default(),
+            own_walks: Rc::default(),
         });
         let device = machine.device.clone();
         env::at_process_exit(move || device.abort());
@@ -224,6 +227,33 @@ impl allmend_fuse::Kernel for Machine {
             }
         };
         Box::pin(async move { Some((thread, async move { host.spawn(walk).await }.boxed_local())) })
+    }
+
+    fn reaches_all(&self) -> bool {
+        true
+    }
+
+    fn revalidate(&self, dir: NodeId, name: Bytes) -> LocalBoxFuture<'static, bool> {
+        let (walks, locked_out) = (self.own_walks.clone(), Rc::new(tokio::sync::Notify::new()));
+        let tell = locked_out.clone();
+        let walk = self.own_call(async move |own| {
+            own.find_in_handle(dir.0, &String::from_utf8_lossy(&name), || tell.notify_one()).await
+        });
+        let thread = *self.own_threads.borrow().last().expect("it has just been added");
+        walks.borrow_mut().insert(thread, (dir, 0));
+        Box::pin(async move {
+            futures::future::select(walk, Box::pin(locked_out.notified())).await;
+            walks.borrow()[&thread].1 >= 2
+        })
+    }
+
+    fn is_to_send_back(&self, thread: u32, dir: NodeId) -> bool {
+        self.own_walks.borrow_mut().get_mut(&thread).filter(|(goal, _)| *goal == dir).is_some_and(
+            |(_, gates)| {
+                *gates += 1;
+                *gates == 1
+            },
+        )
     }
 
     fn has_request(&self) -> bool {

@@ -87,6 +87,12 @@ impl Fs {
         }
     }
 
+    /// The permissions of `file`, if its lock is here and what rests on that may be cached until it is recalled.
+    pub fn cacheable_permissions(&self, file: FileId) -> Option<Permissions> {
+        let locked = self.shared_at_once(file)?;
+        locked.known_permissions().filter(|_| allmend_env::now() < self.valid_until(&locked))
+    }
+
     /// The permissions of `dir`, if it has an owner elsewhere and this node knows them all the same.
     pub fn remembered_permissions(&self, dir: FileId) -> Option<Permissions> {
         Some(self.remembered_access(dir)?.description.permissions.clone())

@@ -106,8 +106,12 @@ impl Kernel for Slow {
 fn play(scene: impl AsyncFnOnce(&Slow, &Cache, &Rc<Inode>)) {
     Sim::new(0).block_on(async {
         let (kernel, file) = (Rc::new(Slow::default()), |block| FileId::offline(BlockAddr(block)));
-        let features =
-            Features { maps_direct_files: true, drops_after_write_back: true, needs_sync_relay: false };
+        let features = Features {
+            maps_direct_files: true,
+            drops_after_write_back: true,
+            needs_sync_relay: false,
+            expires_dentries: true,
+        };
         let cache = Cache::new(kernel.clone(), features, file(1));
         let inode = cache.inodes.borrow_mut().add(file(2), Attributes::new(Attr::default()));
         inode.opens.set(1);
