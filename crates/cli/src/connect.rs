@@ -4,9 +4,12 @@ use std::path::{Path, PathBuf};
 use std::sync::Once;
 use std::time::Duration;
 
+use allmend_env::{Part, uses};
 use allmend_format::Superblock;
 use allmend_iscsi::{Chap, Disk, Options, Url};
 use anyhow::Context;
+
+const READ_SESSIONS_MAX: usize = 4;
 
 /// A disk, as the commands that use a volume are told of it.
 #[derive(clap::Args)]
@@ -63,7 +66,9 @@ impl DiskArgs {
 
     /// Like [`Self::connect`], but says so if the disk is open to every user who can reach it.
     pub async fn connect_and_warn(&self) -> anyhow::Result<Disk> {
-        let options = Options { on_open_disk: Some(warn_of_open_disk), ..self.options()? };
+        let cores = std::thread::available_parallelism().map_or(0, usize::from);
+        let read_sessions = if uses(Part::Readers) { (cores / 3).min(READ_SESSIONS_MAX) } else { 0 };
+        let options = Options { on_open_disk: Some(warn_of_open_disk), read_sessions, ..self.options()? };
         Ok(allmend_iscsi::connect(&self.url, options).await?)
     }
 

@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use crate::connect::DiskArgs;
-use crate::process::{QuitSignals, quit_signal, raise_file_limit, raise_priority};
+use crate::process::{QuitSignals, keep_freed_memory, quit_signal, raise_file_limit, raise_priority};
 use crate::{leaving, size};
 
 const EXAMPLES: &str = "\
@@ -47,7 +47,10 @@ pub struct Args {
     /// Where other nodes reach this one. [default: a free port on the address that reaches the disk]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
-    /// The most memory to keep metadata in. File data is cached by the kernel.
+    /// The most memory to keep file data in, beside the kernel's page cache.
+    #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "512M")]
+    data_cache_size: u64,
+    /// The most memory to keep metadata in.
     #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "512M")]
     cache_size: u64,
     /// How much free space all nodes together give back to a thin disk in a second, or 0 for none.
@@ -135,6 +138,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
     raise_priority();
+    keep_freed_memory();
     check(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
     if args.count_waits {
         allmend_env::critical_path::enable();
@@ -285,6 +289,7 @@ impl Args {
 
     fn config(&self) -> Config {
         let mut config = Config { cache_bytes: self.cache_size as _, ..Config::default() };
+        config.data_cache_bytes = self.data_cache_size as _;
         let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
         config.cluster.name = self.name.clone().unwrap_or_else(host);
         config.cluster.protocols = self.protocols;

@@ -26,6 +26,18 @@ pub fn raise_priority() {
     }
 }
 
+/// Has the allocator use large buffers again. A fresh megabyte costs more in page faults than to fill it does.
+#[allow(unsafe_code, reason = "only the C library can be told")]
+pub fn keep_freed_memory() {
+    if allmend_env::uses(allmend_env::Part::NoCopy) {
+        // SAFETY: it changes two limits, under the allocator's lock.
+        unsafe {
+            libc::mallopt(libc::M_MMAP_THRESHOLD, 16 << 20);
+            libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
+        }
+    }
+}
+
 /// Ready at the first SIGTERM or SIGINT from now on.
 pub fn quit_signal() -> Result<impl Future<Output = ()>> {
     let mut signals = QuitSignals::new()?;

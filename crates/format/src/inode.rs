@@ -58,12 +58,26 @@ pub struct Inode {
     pub fallback_key: U64,
     /// A hole that has been punched, and whose blocks are not all freed or zeroed yet.
     pub hole: Hole,
+    /// Contents that were sent beside the commit of their extent.
+    pub unconfirmed: Unconfirmed,
     /// Room for later [`Features`](crate::Features). It is zeros in a new inode, and otherwise left as found.
-    spare: [u8; 79],
+    spare: [u8; 71 - size_of::<Time>()],
 }
 
 // A new field takes its bytes from `spare`, so that the root of the tree stays where it is.
 const _: () = assert!(size_of::<Inode>() == 256);
+
+/// What an empty file becomes if the data in its one unwritten extent has this checksum. Otherwise it is all zeros.
+#[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+pub struct Unconfirmed {
+    /// The file's size.
+    pub size: U32,
+    /// The CRC32C of its whole blocks.
+    pub checksum: U32,
+    /// When they were written.
+    pub modified: Time,
+}
 
 /// See [`Inode::unfinished_hole`]. It is all zeros if there is none.
 #[derive(Clone, Copy, Debug, Default, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]

@@ -56,7 +56,7 @@ pub use advisory::{Claim, LOCKS_PER_USER_MAX, Locker};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
-pub use data::{Growth, Handle};
+pub use data::{Growth, Handle, joined};
 pub use error::{Error, Lack, Result, VolumeError};
 pub use grow::order_growth;
 pub use interrupt::Interrupt;
@@ -94,6 +94,7 @@ pub struct Fs {
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
     buffered: data::Buffered,
     prefetched: data::Prefetched,
+    data: Rc<data::DataCache>,
     directories: names::Directories,
     advisory: advisory::Advisory,
     /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.

@@ -16,6 +16,7 @@ use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
 use tokio::sync::{RwLock, RwLockReadGuard};
 
+use crate::data::DataCache;
 use crate::space::{Ledger, Pool, Unmapping};
 use crate::{Error, Fs, Lock, Result, VolumeError, geometry, read_superblock};
 
@@ -40,6 +41,8 @@ pub struct Config {
     pub journal: allmend_journal::Config,
     /// The most memory for cached inodes, tree nodes and their locks.
     pub cache_bytes: usize,
+    /// The same for the contents of files.
+    pub data_cache_bytes: usize,
     /// When free space goes back to a thin disk.
     pub unmapping: Unmapping,
 }
@@ -50,6 +53,7 @@ impl Default for Config {
             cluster: Default::default(),
             journal: Default::default(),
             cache_bytes: 512 << 20,
+            data_cache_bytes: 512 << 20,
             unmapping: Default::default(),
         }
     }
@@ -95,8 +99,10 @@ impl Fs {
         let disk = RemappedDisk::of_member(&disk, &superblock, &cluster);
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
-        let fs =
-            Rc::new_cyclic(|this| Self::new(this, superblock, disk, cluster, journal, config.cache_bytes));
+        let data = DataCache::new(config.data_cache_bytes);
+        let fs = Rc::new_cyclic(|this| {
+            Self::new(this, superblock, disk, cluster, journal, config.cache_bytes, data)
+        });
         mounted.replace(Rc::downgrade(&fs));
         let watched = fs.clone();
         let watchdog = env::spawn(async move { watched.cluster.stop(watched.journal.failed().await) });
@@ -125,6 +131,7 @@ impl Fs {
         cluster: Cluster,
         journal: Journal,
         cache_bytes: usize,
+        data: Rc<DataCache>,
     ) -> Self {
         let slot = cluster.me().slot;
         // All pools together hold a small part of the volume, and each slot starts in groups of its own.
@@ -148,6 +155,7 @@ impl Fs {
             open_files: RefCell::default(),
             buffered: Default::default(),
             prefetched: Default::default(),
+            data,
             directories: Default::default(),
             advisory: Default::default(),
             serials: [0, 1].map(Cell::new),

@@ -77,6 +77,8 @@ impl<'a> Edit<'a> {
 
     fn of_block(fs: &'a Fs, mut root: Block, locked: Option<&'a Exclusive>, space: &'a Reservation) -> Self {
         root.set_version(root.version().wrapping_add(1));
+        // The cached inode shows the verdict, which this records.
+        root.inode_mut().unconfirmed = Default::default();
         Self {
             tree: Tree::new(fs, root),
             space,
@@ -302,8 +304,9 @@ impl Fs {
             Some(locked) => {
                 changes.push(Change::Write(root.clone()));
                 locked.tenure.record(&edit.entry_keys, root.version(), lsn);
+                let records_verdict = locked.fields().unconfirmed.size != 0;
                 locked.set_block(root);
-                if edit.precedes_data {
+                if edit.precedes_data || records_verdict {
                     locked.shortened.set(Some(lsn));
                 }
                 locked.inode.clone()

@@ -14,6 +14,7 @@ use crate::disk::{Initiator, Owned, Shared};
 use crate::login::{self, Link, Portal};
 use crate::path::State;
 use crate::probe::{self, Unit};
+use crate::readers::Readers;
 use crate::session::Session;
 use crate::{Address, Chap, Disk, Error, Result, Url};
 
@@ -39,6 +40,8 @@ pub struct Options {
     /// The longest that the disk takes to finish or abort a command, even in a failover. It matters only
     /// if the disk refuses to be reset: whoever needs a fenced node's writes ended then waits this long.
     pub command_timeout: Duration,
+    /// The most further sessions to open for large reads. Each has a thread, so a simulation has none.
+    pub read_sessions: usize,
 }
 
 impl Default for Options {
@@ -51,6 +54,7 @@ impl Default for Options {
             source: None,
             digests: true,
             command_timeout: Duration::from_secs(180),
+            read_sessions: 0,
         }
     }
 }
@@ -58,6 +62,10 @@ impl Default for Options {
 /// Logs in through each of the URL's portals, and through any further portal group that the target names.
 /// It fails fast if none of the URL's can be reached. From then on, each is tried for ever.
 pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
+    Ok(Rc::new(open(url, options).await?))
+}
+
+pub(crate) async fn open(url: &Url, options: Options) -> Result<Initiator> {
     let failed = |error: &dyn std::fmt::Display| Error::Connect(format!("{url}: {error}"));
     let portal_at = |address: &Address| {
         let target = url.unit.as_ref().map(|(target, _)| target.clone());
@@ -109,7 +117,7 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
              registers; never use a name twice, or leave out --initiator-name"
         );
     }
-    Ok(Rc::new(Initiator {
+    Ok(Initiator {
         shared: Rc::new(Shared {
             session,
             unit,
@@ -117,9 +125,10 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
             key: Cell::new(None),
             complaints: Default::default(),
             flush_lacks_room: Default::default(),
+            readers: Readers::new(url, &options),
         }),
         urgent: false,
-    }))
+    })
 }
 
 /// The first of the URL's portals to accept a login. If none does, the error is the last to come.

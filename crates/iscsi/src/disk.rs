@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use crate::probe::{Durability, Unit};
 use crate::queue::{Lane, Reply, Request};
+use crate::readers::Readers;
 use crate::session::Session;
 use crate::wire::put_number;
 use crate::wire::scsi::{Cdb, FUA, op, sense_key};
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub complaints: RefCell<BTreeMap<(u64, usize), Instant>>,
     /// Signalled each time that a flush waits for room.
     pub flush_lacks_room: Notify,
+    pub readers: Readers,
 }
 
 /// Closes the session when dropped, which ends its tasks.
@@ -126,6 +128,17 @@ impl Device for Initiator {
         if data.len() != len {
             return Err(Error::Protocol(format!("a read of {len} bytes returned {}", data.len())));
         }
+        Ok(data)
+    }
+
+    async fn read_data(&self, offset: u64, len: usize) -> Result<Bytes> {
+        let Some(data) = self.shared.readers.read(self, offset, len).await else {
+            return self.read(offset, len).await;
+        };
+        self.count(|stats| {
+            stats.reads += 1;
+            stats.read_bytes += len as u64;
+        });
         Ok(data)
     }
 

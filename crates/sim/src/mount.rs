@@ -153,6 +153,7 @@ impl Mount {
             cluster: allmend_cluster::Config { name: self.host.name(), ..Default::default() },
             journal: farm.scenario.journal.clone(),
             cache_bytes: farm.scenario.cache_bytes,
+            data_cache_bytes: farm.scenario.cache_bytes,
             unmapping: farm.scenario.unmapping,
         };
         Fs::mount(farm.connect(&self.initiator()).await?, config).await

@@ -5,23 +5,80 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
+use std::ops::{Deref, Range};
+use std::rc::Rc;
 
-use allmend_env::{self as env, Instant};
+use allmend_env::{self as env, Instant, Part, uses};
 use allmend_format::FileId;
 use allmend_format::inode::Time;
 use allmend_journal::Promise;
+use bytes::Bytes;
 use tokio::sync::Notify;
 
+use super::write_behind::Early;
 use super::{BLOCK, overlay};
 use crate::Fs;
 use crate::inode::{Exclusive, now};
-use crate::space::Reservation;
+use crate::space::{Claim, Reservation};
+
+/// A run of this many blocks is not added to. A write of half as many is not copied.
+pub(super) fn run_blocks() -> u64 {
+    // A simulation's files are small.
+    if env::is_simulated() { 4 } else { 256 }
+}
+
+/// Consecutive blocks in a buffer.
+pub(super) enum Run {
+    Open(Vec<u8>),
+    /// The memory of a write, which others may share.
+    Frozen(Bytes),
+    Sent(Bytes, Rc<Early>),
+}
+
+impl Deref for Run {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Open(bytes) => bytes,
+            Self::Frozen(bytes) | Self::Sent(bytes, _) => bytes,
+        }
+    }
+}
+
+impl Run {
+    pub fn freeze(&mut self) -> Bytes {
+        match self {
+            Self::Open(bytes) => {
+                *self = Self::Frozen(std::mem::take(bytes).into());
+                self.freeze()
+            }
+            Self::Frozen(bytes) | Self::Sent(bytes, _) => bytes.clone(),
+        }
+    }
+
+    fn thaw(&mut self) -> &mut Vec<u8> {
+        if let Self::Frozen(bytes) = self {
+            *self = Self::Open(bytes.to_vec());
+        }
+        let Self::Open(bytes) = self else {
+            unreachable!("a run that was sent is written back before it changes")
+        };
+        bytes
+    }
+
+    fn can_grow(&self) -> bool {
+        matches!(self, Self::Open(bytes) if (bytes.len() as u64) < run_blocks() * BLOCK || !uses(Part::Behind))
+    }
+}
 
 /// One file's buffered writes.
 pub(crate) struct Buffer {
     /// Runs of consecutive blocks, by the number of the first.
-    pub(super) runs: BTreeMap<u64, Vec<u8>>,
+    pub(super) runs: BTreeMap<u64, Run>,
+    /// How many of their blocks have been sent early, and the free ones that follow those.
+    pub(super) sent_blocks: u64,
+    pub(super) runway: Option<Claim>,
     /// Enough space to write all of it back.
     pub(super) space: Reservation,
     /// The same of a thin disk's storage.
@@ -77,11 +134,15 @@ impl Buffer {
     pub(super) fn put(&mut self, mut offset: u64, mut data: &[u8]) {
         while !data.is_empty() {
             let block = offset / BLOCK;
-            let start = self.run_before(block).filter(|run| block <= run.end).map_or(block, |run| run.start);
+            let takes =
+                |run: &Range<u64>| block < run.end || block == run.end && self.runs[&run.start].can_grow();
+            let start = self.run_before(block).filter(takes).map_or(block, |run| run.start);
             let next = self.runs.range(block + 1..).next().map_or(u64::MAX, |(next, _)| next * BLOCK);
             let (piece, rest) =
                 data.split_at(data.len().min((next - offset).try_into().unwrap_or(usize::MAX)));
-            let run = self.runs.entry(start).or_default();
+            let follows_stream = start == block && self.early_write_of(block.saturating_sub(1)).is_some();
+            let room = if follows_stream { (run_blocks() * BLOCK) as usize + piece.len() } else { 0 };
+            let run = self.runs.entry(start).or_insert_with(|| Run::Open(Vec::with_capacity(room))).thaw();
             let (at, before) = ((offset - start * BLOCK) as usize, run.len());
             run.reserve((at + piece.len()).next_multiple_of(BLOCK as usize).saturating_sub(before));
             run.resize(before.max(at), 0);
@@ -91,6 +152,51 @@ impl Buffer {
             run.resize(run.len().next_multiple_of(BLOCK as usize), 0);
             self.blocks += (run.len() - before) as u64 / BLOCK;
             (offset, data) = (offset + piece.len() as u64, rest);
+        }
+    }
+
+    /// [`Buffer::put`], but many whole blocks that it did not have stay where they are.
+    pub(super) fn adopt(&mut self, offset: u64, data: &Bytes) {
+        let whole = offset.div_ceil(BLOCK)..(offset + data.len() as u64) / BLOCK;
+        if whole.end < whole.start + run_blocks() / 2 || self.runs_within(whole.clone()).next().is_some() {
+            return self.put(offset, data);
+        }
+        let [start, end] = [whole.start, whole.end].map(|block| (block * BLOCK - offset) as usize);
+        self.runs.insert(whole.start, Run::Frozen(data.slice(start..end)));
+        self.blocks += whole.end - whole.start;
+        self.put(offset, &data[..start]);
+        self.put(whole.end * BLOCK, &data[end..]);
+    }
+
+    /// The runs that have any of `blocks`, the last first.
+    fn runs_within(&self, blocks: Range<u64>) -> impl Iterator<Item = (Range<u64>, &Run)> {
+        let runs = self.runs.range(..blocks.end).rev();
+        runs.map(|(start, run)| (*start..start + run.len() as u64 / BLOCK, run))
+            .take_while(move |(run, _)| blocks.start < run.end)
+    }
+
+    pub(super) fn has_sent(&self, blocks: Range<u64>) -> bool {
+        self.sent_blocks > 0 && self.runs_within(blocks).any(|(_, run)| matches!(run, Run::Sent(..)))
+    }
+
+    /// The first run that a write up to block `end` has completed, and the early write that it follows.
+    pub(super) fn finished_run(&self, start: u64, end: u64) -> Option<(Range<u64>, Option<Rc<Early>>)> {
+        // The stub before an adopted run goes first, so that the file lies in order.
+        let is_over = |blocks: &Range<u64>, run: &Run| {
+            !run.can_grow() || matches!(self.runs.get(&blocks.end), Some(Run::Frozen(_)))
+        };
+        let is_due = |(blocks, run): &(Range<u64>, &Run)| {
+            blocks.end <= end && !matches!(run, Run::Sent(..)) && is_over(blocks, run)
+        };
+        let (blocks, _) = self.runs_within(start.saturating_sub(1)..end).filter(is_due).last()?;
+        let before = blocks.start.checked_sub(1).and_then(|block| self.early_write_of(block));
+        Some((blocks, before))
+    }
+
+    pub(super) fn early_write_of(&self, block: u64) -> Option<Rc<Early>> {
+        match self.runs_within(block..block + 1).next()? {
+            (_, Run::Sent(_, early)) => Some(early.clone()),
+            _ => None,
         }
     }
 
@@ -113,6 +219,8 @@ impl Fs {
             let (space, size) = (Reservation::empty(&self.pool), locked.fields().size.get());
             Box::new(Buffer {
                 runs: BTreeMap::new(),
+                sent_blocks: 0,
+                runway: None,
                 space,
                 promise: None,
                 size,

@@ -6,10 +6,11 @@
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
 
-use allmend_env::{Bug, failpoint, planted};
+use allmend_env::{Bug, Part, failpoint, planted, uses};
 use allmend_format::FileId;
 use allmend_locks::Pin;
 
+use super::cache::Stream;
 use crate::advisory::Locking;
 use crate::inode::Shared;
 use crate::silent::restart_if_void;
@@ -47,6 +48,7 @@ pub struct Handle {
     pub(super) losses_seen: Cell<u32>,
     /// Set once an advisory lock has been taken through this handle.
     pub(crate) locking: OnceCell<Locking>,
+    pub(super) stream: Stream,
 }
 
 impl Handle {
@@ -66,6 +68,7 @@ impl Fs {
             failures_seen: Cell::new(0),
             losses_seen: Cell::new(0),
             locking: OnceCell::new(),
+            stream: Stream::default(),
         };
         Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
     }
@@ -121,15 +124,21 @@ impl Fs {
         if planted(Bug::CloseWithoutCommit) {
             return Ok(());
         }
-        let written = self.write_back_if_buffered(handle.file()).await;
+        let written = match uses(Part::OneWrite) {
+            true => Box::pin(self.write_back_to_close(handle.file())).await,
+            false => self.write_back_if_buffered(handle.file()).await.map(|()| false),
+        };
         failpoint("fs.flush.before_commit").await;
         // Whatever other nodes did to the file or its names was durable before this node saw it.
-        self.commit_all().await?;
+        match written {
+            Ok(true) => self.expect_running()?,
+            _ => self.commit_all().await?,
+        }
         let Some(open) = &handle.open else { return Ok(()) };
         let (count, reason) = &*open.failures.borrow();
         match reason {
             Some(reason) if handle.failures_seen.get() != *count => Err(reason.clone()),
-            _ => written,
+            _ => written.map(drop),
         }
     }
 
@@ -177,6 +186,10 @@ impl Fs {
     /// Makes every transaction so far durable. Fails on a node that has stopped, whose buffers never will be.
     pub async fn commit_all(&self) -> Result<()> {
         self.journal.durable(self.journal.last()).await?;
+        self.expect_running()
+    }
+
+    fn expect_running(&self) -> Result<()> {
         self.expect_unfenced()?;
         self.cluster.why_stopped().map_or(Ok(()), |_| Err(Error::Stopped))
     }
@@ -203,7 +216,14 @@ impl Fs {
         });
         let failures_seen = Cell::new(open.failures.borrow().0);
         let losses_seen = Cell::new(locked.fields().reported_losses.get());
-        Handle { file: locked.id, open: Some(open), failures_seen, losses_seen, locking: OnceCell::new() }
+        Handle {
+            file: locked.id,
+            open: Some(open),
+            failures_seen,
+            losses_seen,
+            locking: OnceCell::new(),
+            stream: Stream::default(),
+        }
     }
 
     pub(crate) fn is_linkable(&self, file: FileId) -> bool {

@@ -2,9 +2,11 @@
 //!
 //! A write goes to a *buffer*, with its space reserved, so that only `write` can find the volume
 //! full. *Write-back* chooses the blocks, makes the data durable and only then commits the mappings
-//! and the size. Data is cached by the kernel and not here.
+//! and the size. What has been read stays in the `cache`.
 
 mod buffer;
+mod cache;
+mod first_contents;
 mod growth;
 mod handle;
 mod inline;
@@ -18,17 +20,20 @@ mod running;
 mod set_aside;
 mod write;
 mod write_back;
+mod write_behind;
 
 use std::ops::Range;
 
 use allmend_format::BLOCK_BYTES;
 
 pub(crate) use buffer::{Buffer, Buffered};
+pub(crate) use cache::{Contents, DataCache};
 pub use growth::Growth;
 pub(crate) use growth::Openers;
 pub use handle::Handle;
 pub(crate) use handle::OpenFile;
 pub(crate) use prefetched::Prefetched;
+pub use read::joined;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 

@@ -9,6 +9,7 @@ use allmend_format::item::Mapping;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
+use super::cache::Stream;
 use super::growth::Growth;
 use super::{BLOCK, blocks_of, overlay};
 use crate::inode::Shared;
@@ -16,12 +17,25 @@ use crate::silent::restart_if_void;
 use crate::tree::Tree;
 use crate::{Error, Fs, Handle, Result, Seek};
 
+/// The pieces of a read as one.
+pub fn joined(pieces: Vec<Bytes>) -> Bytes {
+    <[Bytes; 1]>::try_from(pieces).map_or_else(|pieces| pieces.concat().into(), |[only]| only)
+}
+
 impl Fs {
     /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
     pub async fn read(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
+        self.read_pieces(handle, offset, length).await.map(joined)
+    }
+
+    /// [`Fs::read`], without a copy.
+    pub async fn read_pieces(&self, handle: &Handle, offset: u64, length: usize) -> Result<Vec<Bytes>> {
         failpoint("fs.read.begin").await;
-        restart_if_void(async || self.read_locked(&self.shared(handle.file()).await?, offset, length).await)
-            .await
+        restart_if_void(async || {
+            let locked = self.shared(handle.file()).await?;
+            self.read_locked(&locked, offset, length, Some(&handle.stream)).await
+        })
+        .await
     }
 
     /// [`Fs::read`], with the file's size. A cache that may change the bytes in place takes the lock exclusively. Such a
@@ -40,7 +54,7 @@ impl Fs {
             prepare(locked.size()).await;
             self.expect_unfenced()?;
             self.expect_not_void(locked.id)?;
-            Ok((self.read_locked(locked, offset, length).await?, locked.size()))
+            Ok((joined(self.read_locked(locked, offset, length, None).await?), locked.size()))
         };
         if !to_modify {
             return restart_if_void(async || read(&self.shared(handle.file()).await?).await).await;
@@ -58,27 +72,39 @@ impl Fs {
         }
     }
 
-    async fn read_locked(&self, locked: &Shared, offset: u64, length: usize) -> Result<Bytes> {
+    /// Only a read that is part of a `stream` uses the cache. The kernel keeps the others, and reads ahead for them.
+    async fn read_locked(
+        &self,
+        locked: &Shared,
+        offset: u64,
+        length: usize,
+        stream: Option<&Stream>,
+    ) -> Result<Vec<Bytes>> {
         locked.expect_regular()?;
         let end = offset.saturating_add(length as u64).min(locked.size());
         if offset >= end {
-            return Ok(Bytes::new());
+            return Ok(Vec::new());
         }
         if offset == 0 {
             self.directories.walks.read(locked.id);
         }
         if let Some(bytes) = locked.read_prefetched(offset..end) {
-            return Ok(bytes);
+            return Ok(vec![bytes]);
+        }
+        if let Some(stream) = stream
+            && let Some(pieces) = self.read_cached(locked, stream, offset..end).await?
+        {
+            return Ok(pieces);
         }
         let stored = self.read_stored(locked, offset..end).await?;
-        Ok(match &*locked.buffer.borrow() {
+        Ok(vec![match &*locked.buffer.borrow() {
             None => stored,
             Some(buffer) => {
                 let mut bytes = Vec::from(stored);
                 buffer.overlay(&mut bytes, offset);
                 bytes.into()
             }
-        })
+        }])
     }
 
     /// Where the symbolic link `file` points.
@@ -145,9 +171,12 @@ impl Fs {
             let written =
                 tree.mappings(blocks_of(stored.clone())).await?.into_iter().filter(|mapping| mapping.written);
             let read = async |mapping: Mapping| {
-                self.read_extent(mapping.extent).await.map(|data| (mapping.index * BLOCK, data))
+                self.read_data(mapping.extent).await.map(|data| (mapping.index * BLOCK, data))
             };
             let pieces = try_join_all(written.map(read)).await?;
+            if !pieces.is_empty() {
+                self.cluster.lease().await?;
+            }
             self.expect_not_void(locked.id)?;
             pieces
         };

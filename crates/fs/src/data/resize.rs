@@ -99,7 +99,7 @@ impl Fs {
     ) -> Result<()> {
         let old_size = locked.size();
         if size > old_size {
-            self.stage(locked, size, &[], space).await?;
+            self.stage(locked, size, &bytes::Bytes::new(), space).await?;
             self.write_back(locked).await?;
         }
         let mut edit = Edit::new(self, locked, space);

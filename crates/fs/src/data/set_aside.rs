@@ -154,7 +154,7 @@ impl Fs {
 
     async fn write_through(&self, locked: &Exclusive, offset: u64, data: &[u8]) -> Result<()> {
         let merged = self.blocks_to_merge(locked, offset..offset + data.len() as u64).await?;
-        self.put_in_buffer(locked, offset, data, merged).await?;
+        self.put_in_buffer(locked, offset, &Bytes::copy_from_slice(data), merged).await?;
         let buffer = self.take_buffer(locked).expect("it has just been filled");
         self.write_out(locked, *buffer, Order::NewFirst).await
     }

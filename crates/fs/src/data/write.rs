@@ -2,12 +2,14 @@
 
 use std::ops::Range;
 
+use allmend_env::{Part, uses};
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, SIZE_MAX};
 use allmend_format::item::Mapping;
 use allmend_journal::{Cover, Promise};
+use bytes::Bytes;
 
-use super::write_back::Order;
+use super::write_back::{FILE_BLOCKS_MAX, Order};
 use super::{BLOCK, blocks_of};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
@@ -15,8 +17,8 @@ use crate::tree::Tree;
 use crate::txn::Edit;
 use crate::{Caller, Error, Fs, Growth, Handle, Result, Root, WriteAt, interrupt};
 
-/// A writer writes its file back once that file has buffered this much.
-const FILE_BLOCKS_MAX: u64 = 1024;
+/// A writer writes its file back once that file has buffered `FILE_BLOCKS_MAX` that are unsent, or this much in all.
+const STREAM_BLOCKS_MAX: u64 = 4096;
 /// A writer also does so once all files together have buffered this much.
 const NODE_BLOCKS_MAX: u64 = 16 * 1024;
 
@@ -39,6 +41,18 @@ impl Fs {
         data: &[u8],
         caller: &dyn Caller,
     ) -> Result<(u64, Growth)> {
+        self.write_bytes_for(handle, at, &Bytes::copy_from_slice(data), caller).await
+    }
+
+    /// The same without a copy. The memory of `source` may be kept until it is on the disk.
+    pub async fn write_bytes_for(
+        &self,
+        handle: &Handle,
+        at: WriteAt,
+        source: &Bytes,
+        caller: &dyn Caller,
+    ) -> Result<(u64, Growth)> {
+        let data = &source[..];
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
@@ -73,9 +87,16 @@ impl Fs {
                     .await
                     .map(|()| (offset, growth));
             }
-            self.stage(&locked, offset, data, space).await?;
-            let blocks = locked.buffer.borrow().as_ref().map_or(0, |buffer| buffer.blocks);
-            if blocks >= FILE_BLOCKS_MAX || self.buffered.blocks.get() >= NODE_BLOCKS_MAX {
+            self.stage(&locked, offset, &source.slice_ref(data), space).await?;
+            if uses(Part::Behind) {
+                Box::pin(self.write_behind(&locked, offset, offset + data.len() as u64)).await;
+            }
+            let (blocks, sent) =
+                locked.buffer.borrow().as_ref().map_or((0, 0), |it| (it.blocks, it.sent_blocks));
+            if blocks - sent >= FILE_BLOCKS_MAX
+                || blocks >= STREAM_BLOCKS_MAX
+                || self.buffered.blocks.get() >= NODE_BLOCKS_MAX
+            {
                 Box::pin(self.write_back(&locked)).await?;
             }
             Ok((offset, growth))
@@ -133,6 +154,7 @@ impl Fs {
             locked.expect_regular()?;
             // The lock may have taken long to come, and a killed job must not write over its successor.
             interrupt::check()?;
+            self.record_verdict(&locked).await?;
             let hole = locked.fields().unfinished_hole().filter(|_| !locked.is_hole_cut_off_at(size));
             if !locked.fields().has(Flag::Trimming) && hole.is_none() {
                 return Ok(locked);
@@ -171,12 +193,16 @@ impl Fs {
         &self,
         locked: &Exclusive,
         offset: u64,
-        data: &[u8],
+        data: &Bytes,
         space: &Reservation,
     ) -> Result<()> {
         let end =
             offset.checked_add(data.len() as u64).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
         let blocks = if data.is_empty() { 0..0 } else { blocks_of(offset..end) };
+        if locked.buffer.borrow().as_ref().is_some_and(|buffer| buffer.has_sent(blocks.clone())) {
+            allmend_env::reached("a write touched a block that had been written behind");
+            Box::pin(self.write_back(locked)).await?;
+        }
         let merged = self.blocks_to_merge(locked, offset..end).await?;
 
         let (tree, mut new_blocks, mut tree_blocks) = (Tree::of(self, locked), 0, 0);
@@ -241,7 +267,7 @@ impl Fs {
         &self,
         locked: &Exclusive,
         offset: u64,
-        data: &[u8],
+        data: &Bytes,
         merged: Vec<u64>,
     ) -> Result<()> {
         let mut old = Vec::new();
@@ -252,7 +278,11 @@ impl Fs {
         interrupt::act()?;
         self.change_buffer(locked, |buffer| {
             old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
-            buffer.put(offset, data);
+            if uses(Part::NoCopy) {
+                buffer.adopt(offset, data)
+            } else {
+                buffer.put(offset, data)
+            }
             (buffer.size, buffer.modified) = (buffer.size.max(offset + data.len() as u64), now());
         });
         Ok(())

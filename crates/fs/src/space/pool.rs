@@ -308,6 +308,13 @@ impl Reservation {
         Ok(self.spend(Extent { start: fit.start, blocks: fit.blocks.min(blocks) }))
     }
 
+    /// Claims so many consecutive blocks, if there are any.
+    pub fn claim_whole(&self, blocks: u64) -> Option<Claim> {
+        self.ensure(blocks).ok()?;
+        let fit = self.pool.available.borrow().best_fit(blocks).filter(|fit| fit.blocks >= blocks)?;
+        Some(self.spend(Extent { start: fit.start, blocks }))
+    }
+
     fn spend(&self, extent: Extent) -> Claim {
         self.resize(self.blocks.get() - extent.blocks);
         self.pool.claim(extent)

@@ -17,7 +17,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Bug, Instant, Pace, now, planted, sleep, sleep_until, spawn, wall_clock};
+use allmend_env::{Bug, Instant, Pace, Part, now, planted, sleep, sleep_until, spawn, uses, wall_clock};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Entry, Permissions};
@@ -69,6 +69,8 @@ pub struct Attributes {
     told: Cell<abi::Attr>,
     /// From when `told` may get a timeout. `None` until it has been sent in a reply that the kernel may store.
     settled_from: Cell<Option<Instant>>,
+    /// The thread that got that reply. If it asks again, it has acted on it.
+    settler: Cell<u32>,
     pub rights: StoredRights,
     /// When the last timeout ends, if its caller has run at once.
     timeout_end: Cell<Instant>,
@@ -102,6 +104,7 @@ impl Attributes {
             told: attr.into(),
             // Another thread can find the new inode before it has its mode and its owner.
             settled_from: None.into(),
+            settler: 0.into(),
             rights: StoredRights::default(),
             timeout_end: Instant::ZERO.into(),
             needs_expiry: false.into(),
@@ -272,18 +275,24 @@ impl Cache {
         }
         let is_regular = new.mode & libc::S_IFMT == libc::S_IFREG;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
-        let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
+        // Until there is a timeout, each cached read costs a request.
+        let has_acted = inode.has_cached_descriptors() && thread != 0 && state.settler.get() == thread;
+        let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now() || has_acted);
         if state.is_losing_link.get() && !state.rights.are_behind.get() {
             return self.discard(inode, new, thread);
         }
         if is_settled && !would_resize() {
+            state.settled_from.update(|settled| settled.min(Some(now())));
             state.rights.are_behind.set(false);
             inode.size.forget_others(new.size);
             inode.size.may_become(new.size);
+            let valid_until = if inode.allows_timeout() { valid_until } else { Instant::ZERO };
             return (new, self.grant(inode, self.may_open_until(inode, valid_until), thread, is_getattr));
         }
         let must_be_stored = state.rights.are_behind.get();
-        if would_resize() || !must_be_stored && state.timeout_may_be_running() {
+        // Whoever stores a new time drops the pages, and waits for each.
+        let spares_pages = || uses(Part::Gate) && !state.is_stored() && inode.has_pages_to_spare();
+        if would_resize() || !must_be_stored && (state.timeout_may_be_running() || spares_pages()) {
             return self.discard(inode, new, thread);
         }
         if must_be_stored {
@@ -296,6 +305,7 @@ impl Cache {
             && (!must_be_stored || state.rights.is_in_lull(self.receipts.expect(thread)))
         {
             state.settled_from.set(Some(now() + LATE_MAX));
+            state.settler.set(thread);
         }
         let is_recent = state.uncrossed.replace(Some(thread)) != Some(thread)
             && now() < state.expired_at.get() + LATE_MAX;
@@ -345,6 +355,7 @@ impl Cache {
 
     /// The last attributes again, for the kernel to store, while no timeout runs and nothing goes by the size.
     pub fn tell_to_store(&self, inode: &Inode, thread: u32) -> (abi::Attr, Timeout) {
+        inode.size.own_stat_is_spent.set(uses(Part::Gate));
         self.offer(inode, inode.attributes.told(), thread);
         (inode.attributes.told(), Timeout::NONE)
     }

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::attributes::Attributes;
+use super::gate::{CachedReads, Gate};
 use super::names::Trusted;
 use super::pages::{Filled, Pages};
 use super::receipts::Receipts;
@@ -38,6 +39,7 @@ pub struct Inode {
     pub size: Size,
     pub filled: Filled,
     pub trusted: Trusted,
+    pub cached_reads: CachedReads,
     /// The open descriptors, and of those the ones that can write and the ones of running programs.
     pub opens: Cell<u32>,
     pub writers: Cell<u32>,
@@ -68,6 +70,7 @@ pub struct File {
     /// How many changes of its bytes or size have begun while it may have had dirty pages.
     pub changes_beside_stores: Cell<u64>,
     pub(super) pages: OnceCell<Box<Pages>>,
+    pub(super) gate: Gate,
     /// Of a directory, what makes its movers wait for this node.
     pub presence: OnceCell<Option<Rc<Presence>>>,
     /// Of a directory, the calls here that are taking names out of it, and how often its names may have changed.
@@ -198,7 +201,7 @@ impl Inodes {
     pub fn add(&mut self, id: FileId, attributes: Attributes) -> Rc<Inode> {
         let new_file = || {
             let (inodes, receipts, resizing, changes_beside_stores, pages, presence) = Default::default();
-            let (changers, name_changes) = Default::default();
+            let (gate, changers, name_changes) = Default::default();
             Rc::new(File {
                 id,
                 inodes,
@@ -206,6 +209,7 @@ impl Inodes {
                 resizing,
                 changes_beside_stores,
                 pages,
+                gate,
                 presence,
                 changers,
                 name_changes,
@@ -219,6 +223,7 @@ impl Inodes {
             attributes,
             filled: Filled::default(),
             trusted: Trusted::default(),
+            cached_reads: CachedReads::default(),
             opens: Cell::default(),
             writers: Cell::default(),
             executions: Cell::default(),

@@ -69,6 +69,8 @@ pub struct Pages {
     /// Until when the next request of an append is waited for (`calls/pieces.rs`).
     piece_due: Cell<Option<Instant>>,
     locked: RefCell<Vec<Locked>>,
+    /// The `READ`s among those whose bytes are fixed. Their pages must be dropped like any others.
+    finished: RefCell<Vec<u64>>,
     last_fill: Cell<Option<Instant>>,
     /// The write-backs that have arrived and are not done.
     write_backs: Cell<u32>,
@@ -137,7 +139,8 @@ pub struct Fill<'a> {
 
 impl Fill<'_> {
     /// Records the pages. This must be done in the turn in which the file system has let go of the lock.
-    pub fn finish(self) {
+    pub fn finish(&self) {
+        self.inode.file.pages().finished.borrow_mut().push(self.locked.read);
         self.inode.filled.add(&self.locked.bytes);
         self.inode.file.pages().last_fill.set(Some(now()));
     }
@@ -146,6 +149,7 @@ impl Fill<'_> {
 impl Drop for Fill<'_> {
     fn drop(&mut self) {
         let pages = self.inode.file.pages();
+        pages.finished.borrow_mut().retain(|read| *read != self.locked.read);
         let mut all = pages.locked.borrow_mut();
         if let Some(index) = all.iter().position(|other| *other == self.locked) {
             all.swap_remove(index);
@@ -285,7 +289,16 @@ impl Pages {
         self.until(|| !self.locked.borrow().iter().any(|locked| earlier.contains(locked))).await;
     }
 
-    async fn until(&self, condition: impl Fn() -> bool) {
+    pub(super) fn is_recalled(&self) -> bool {
+        self.phase.get() != Phase::Open
+    }
+
+    /// Has whoever waits in [`Pages::until`] look again.
+    pub(super) fn stir(&self) {
+        self.change.notify_waiters();
+    }
+
+    pub(super) async fn until(&self, condition: impl Fn() -> bool) {
         while !condition() {
             self.change.notified().await;
         }
@@ -308,6 +321,8 @@ impl Cache {
     /// under the shared lock, so they go first.
     pub async fn add_mapper(&self, file: &Rc<File>) -> Mapper {
         while !file.is_mapped() {
+            let _gate = file.close_gate().await;
+            self.outlast_readers(file).await;
             // From now on fills need the exclusive lock, which cannot come while a truncator keeps the shared one.
             self.outlast_truncators(file).await;
             let _turn = self.hold_off_fills(file).await;
@@ -408,11 +423,12 @@ impl Cache {
             }
             failpoint("fuse.recall.before_pages").await;
         }
+        file.note_unrest();
         // The time for punches runs from the first that is met, or a stall of the disk would use it up.
         let (began, mut give_up) = (now(), None);
         while !self.is_unmounted.get() {
             // A truncator may be waiting for a fill, which needs the exclusive lock if the file is mapped.
-            if (is_exclusive || !file.is_mapped()) && file.has_truncators() {
+            if (is_exclusive || !file.is_mapped()) && (file.has_truncators() || file.has_readers()) {
                 file.pages().enter(Phase::Draining);
                 recall.serving(Box::pin(self.outlast_truncators_in(file, recall))).await;
             } else if is_exclusive
@@ -447,7 +463,8 @@ impl Cache {
 
     /// A void lock cannot be lent to a fill. So a truncator that may be asleep on that fill's page is overtaken.
     async fn outlast_truncators_in(&self, file: &File, recall: &Recall) {
-        let mut outlast = pin!(self.outlast_truncators(file));
+        let mut outlast =
+            pin!(futures::future::join(self.outlast_truncators(file), self.outlast_readers(file)));
         while timeout(PATIENCE, &mut outlast).await.is_err() {
             if recall.is_void() {
                 file.inodes()
@@ -479,7 +496,8 @@ impl Cache {
         let drop = |inode: &Inode, bytes| self.kernel.notify(Notification::DropPages(inode.id, bytes));
         loop {
             let arrival = pages.arrival.notified();
-            let locked = pages.locked.borrow().clone();
+            let mut locked = pages.locked.borrow().clone();
+            locked.retain(|locked| !pages.finished.borrow().contains(&locked.read));
             let pass = async {
                 for inode in inodes {
                     let own = locked.iter().filter(|locked| locked.inode == inode.id);

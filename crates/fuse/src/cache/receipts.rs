@@ -143,8 +143,13 @@ impl Cache {
         loop {
             sleep(WAIT_MAX / 2).await;
             let Some(cache) = this.upgrade().filter(|cache| !cache.is_unmounted.get()) else { return };
-            let awaited = cache.receipts.0.borrow();
-            for receipt in awaited.values().filter_map(Weak::upgrade).filter(|receipt| !receipt.is_in()) {
+            let (awaited, reads) = (cache.receipts.0.borrow(), cache.reads.0.borrow());
+            for receipt in awaited
+                .values()
+                .chain(reads.values())
+                .filter_map(Weak::upgrade)
+                .filter(|receipt| !receipt.is_in())
+            {
                 receipt.rounds.update(|rounds| rounds + 1);
                 if receipt.rounds.get() == 2 {
                     let kernel = cache.kernel.clone();

@@ -47,6 +47,8 @@ pub enum Clears {
     /// It drops the pages that it has written, and only then raises the size to their end, where the file may no longer
     /// reach. A page that is filled meanwhile would show zeros up to there. Nothing but such a fill waits for a writer.
     Written(Range<u64>),
+    /// It is past the [gate](super::gate) of a cached read.
+    Nothing,
 }
 
 pub struct Truncator {
@@ -95,6 +97,7 @@ impl Truncator {
             Clears::From(size) if file.is_mapped() => index(*size) < data.len(),
             Clears::From(size) => data[index(*size)..].iter().any(|byte| *byte != 0),
             Clears::Hole(hole) => data[index(hole.start)..index(hole.end)].iter().any(|byte| *byte != 0),
+            Clears::Nothing => false,
             Clears::Written(_) if self.is_passed.get() => false,
             Clears::Written(written) => {
                 // If it waits for this very page, it drops that before it raises the size.
@@ -139,7 +142,18 @@ impl Inode {
     /// Lets a call go ahead that keeps the size from being lowered. The truncators for which it waits may be asleep on
     /// the very page that needs that.
     pub(super) fn overtake_sleepers(&self) {
-        self.truncators().iter().filter(|it| it.seen_asleep.get().is_some()).for_each(|it| it.overtake());
+        let all = [self.truncators(), self.readers()].concat();
+        all.iter().filter(|it| it.seen_asleep.get().is_some()).for_each(|it| it.overtake());
+    }
+
+    fn readers(&self) -> Vec<Rc<Truncator>> {
+        self.size.readers.borrow_mut().retain(|it| it.holds_back());
+        self.size.readers.borrow().clone()
+    }
+
+    /// The descriptors through which they were reading have been closed.
+    pub(super) fn forget_readers(&self) {
+        self.size.readers.take().iter().for_each(|it| it.overtake());
     }
 
     fn truncators(&self) -> Vec<Rc<Truncator>> {
@@ -161,6 +175,11 @@ impl File {
     /// Whether it has one that has not been overtaken.
     pub fn has_truncators(&self) -> bool {
         self.any_inode(Inode::has_truncators)
+    }
+
+    /// Whether a thread may be past the gate of a cached read.
+    pub fn has_readers(&self) -> bool {
+        self.any_inode(|inode| inode.may_have_unseen_readers() || !inode.readers().is_empty())
     }
 }
 
@@ -184,6 +203,43 @@ impl Cache {
             change,
         };
         inode.size.truncators.borrow_mut().push(Rc::new(truncator));
+    }
+
+    /// Notes that `thread` may be past the gate.
+    pub(super) fn add_reader(&self, inode: &Inode, thread: u32) {
+        let (is_watched, is_overtaken, is_passed, seen_asleep, change) = Default::default();
+        let (receipt, clears, holds_lock, is_own) =
+            (self.reads.expect(thread), Clears::Nothing, false, false);
+        let reader = Truncator {
+            receipt,
+            clears,
+            holds_lock,
+            is_own,
+            is_watched,
+            is_overtaken,
+            is_passed,
+            seen_asleep,
+            change,
+        };
+        let mut readers = inode.size.readers.borrow_mut();
+        readers.retain(|it| it.holds_back() && !(it.receipt.thread() == 0 && it.receipt.is_in()));
+        readers.push(Rc::new(reader));
+    }
+
+    /// The caller keeps new ones from passing the gate, and lets fills be served.
+    pub async fn outlast_readers(&self, file: &File) {
+        for inode in file.inodes() {
+            if inode.may_have_unseen_readers() {
+                self.find_unseen_readers(&inode).await;
+            }
+            let readers = inode.readers();
+            readers.iter().for_each(|reader| self.watch(&inode, reader));
+            for reader in readers {
+                while reader.holds_back() {
+                    reader.change.notified().await;
+                }
+            }
+        }
     }
 
     /// Notes that `thread` is being told that it has punched `hole`.
@@ -236,6 +292,7 @@ impl Cache {
     pub async fn resizing<'a>(&self, inode: &'a Inode, truncates: bool) -> MutexGuard<'a, ()> {
         loop {
             self.outlast_truncators(&inode.file).await;
+            self.outlast_readers(&inode.file).await;
             inode.file.admit_change().await;
             let _turn = if truncates { Box::pin(self.empty_aliases(inode)).await } else { None };
             if let Some(alone) = self.try_resizing(&inode.file).await
@@ -263,7 +320,7 @@ impl Cache {
 
     /// The same for a call that holds off fills, and so must not wait for a truncator.
     pub async fn try_resizing<'a>(&self, file: &'a File) -> Option<MutexGuard<'a, ()>> {
-        Some(file.resizing.lock().await).filter(|_| !file.has_truncators())
+        Some(file.resizing.lock().await).filter(|_| !file.has_truncators() && !file.has_readers())
     }
 
     /// Starts to follow a truncator until it has left. Most give a sign before anybody has to ask.
@@ -305,12 +362,24 @@ impl Cache {
                 && inode.file.any_inode(|it| it.size.holds_up_write_backs() && !it.filled.is_empty())
         };
         let (mut first_ticks, mut unexplained, mut held_up) = (None, Duration::ZERO, Duration::ZERO);
-        let mut next_loan = began + WAIT_MAX;
+        let (mut next_loan, mut first_reads) = (began + WAIT_MAX, None);
         loop {
             let pause = if truncator.is_overtaken.get() { 10 * RETRY } else { RETRY };
             let looked = now();
-            let sight =
+            let mut sight =
                 timeout(WAIT_MAX, self.kernel.look_at(receipt.thread())).await.unwrap_or(Sight::Hidden);
+            if matches!((&truncator.clears, sight), (Clears::Nothing, Sight::Elsewhere)) {
+                self.hear_backlog().await;
+                if inode.sleepers_since(looked).contains(&receipt.thread()) {
+                    sight = Sight::Blocked;
+                }
+            }
+            if matches!((&truncator.clears, sight), (Clears::Nothing, Sight::Running { .. } | Sight::Blocked))
+                && let Ok(Some(reads)) = timeout(WAIT_MAX, self.kernel.reads_ended(receipt.thread())).await
+                && reads > *first_reads.get_or_insert(reads)
+            {
+                return;
+            }
             self.notice_late_raise(inode, truncator).await;
             truncator.seen_asleep.set(matches!(sight, Sight::Blocked).then_some(looked));
             match sight {

@@ -34,6 +34,8 @@ const REPEAT_HOLD: Duration = Duration::from_millis(50);
 /// Which reads may have pinned pages that are no longer dirty.
 #[derive(Default)]
 pub struct Pins {
+    /// The files that have had a fill while a program could dirty its pages.
+    filled: RefCell<Vec<Weak<File>>>,
     /// The mapped files that have had a write-back.
     files: RefCell<Vec<Weak<File>>>,
     /// The threads that have been answered since the last of those, so that their next buffer is pinned after it.
@@ -43,6 +45,18 @@ pub struct Pins {
 }
 
 impl Pins {
+    pub fn filled(&self, file: &Rc<File>) {
+        if !self.may_be_any() || !self.filled.borrow().iter().any(|it| it.as_ptr() == Rc::as_ptr(file)) {
+            self.filled.borrow_mut().push(Rc::downgrade(file));
+        }
+    }
+
+    /// Whether any read's buffer could be in a shared mapping of one of our files.
+    pub fn may_be_any(&self) -> bool {
+        self.filled.borrow_mut().retain(is_mapped);
+        !self.filled.borrow().is_empty() || self.any_is_mapped()
+    }
+
     pub fn written_back(&self, file: &Rc<File>) {
         self.safe_threads.borrow_mut().clear();
         if !self.any_is_mapped() || !self.files.borrow().iter().any(|it| it.as_ptr() == Rc::as_ptr(file)) {

@@ -4,8 +4,9 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Bug, failpoint, now, planted, reached, sleep};
-use allmend_fs::{Allocate, Caller, Error, Seek, WriteAt};
+use allmend_env::{Bug, Part, failpoint, now, planted, reached, sleep, uses};
+use allmend_fs::{Allocate, Caller, Error, Seek, WriteAt, joined};
+use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
@@ -27,6 +28,9 @@ const LEASE_MISSES_MAX: u32 = 16;
 /// How long a read-ahead waits for a size. A thread that wants one of its pages is by then first in line for it.
 const READ_AHEAD_EFFORT_MAX: Duration = Duration::from_millis(500);
 
+/// A smaller reply takes longer to hand over than to copy.
+const APART_BYTES_MIN: usize = 64 << 10;
+
 impl Adapter {
     pub(super) async fn read(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
         let TransferIn { handle, offset, size, flags, .. } = request.take()?;
@@ -42,7 +46,16 @@ impl Adapter {
             self.cache.drop_pages(&inode.file, bytes.clone(), |_| true).await;
         }
         let read = async || self.fs.read(&open.handle, offset, size as usize).await.map_err(errno);
-        let mut data = read().await?;
+        let pieces = self.fs.read_pieces(&open.handle, offset, size as usize).await.map_err(errno)?;
+        if inode.file.changes_beside_stores.get() == changes && !self.pins.may_be_any() {
+            let is_alone = self.last_reader.replace(request.header.thread) == request.header.thread;
+            if is_alone || !self.sends_apart(request, pieces.iter().map(Bytes::len).sum()) {
+                return Ok(Reply::Pieces(pieces));
+            }
+            drop(self.cache.kernel.reply_apart(request.header.unique, pieces));
+            return Ok(Reply::Sent);
+        }
+        let mut data = joined(pieces);
         if inode.file.changes_beside_stores.get() != changes {
             // It may show such a change, and not a store that came before that.
             reached("a read was made again with its pages kept away");
@@ -55,12 +68,19 @@ impl Adapter {
         Ok(Reply::Data(data))
     }
 
+    /// Whether a reply of so many bytes is worth another thread.
+    fn sends_apart(&self, request: &Request, bytes: usize) -> bool {
+        uses(Part::Senders) && bytes >= APART_BYTES_MIN && !self.interrupts.is_abandoned(request)
+    }
+
     /// Reads `bytes` into the page cache, by the rules of `cache/size.rs` and `cache/truncators.rs`.
     async fn fill(&self, inode: &Rc<Inode>, open: &OpenFile, bytes: Range<u64>, request: &Request) -> Answer {
         let (file, length) = (&inode.file, (bytes.end - bytes.start) as usize);
         let expect_wanted = || if self.interrupts.is_abandoned(request) { Err(Errno::INTR) } else { Ok(()) };
         expect_wanted()?;
         let (fill, arrived) = (self.cache.begin_fill(inode, bytes.clone(), request.header.unique), now());
+        let is_awaited = open.is_cached() && length as u64 <= self.cache.kernel.page_bytes();
+        let _sleeper = is_awaited.then(|| inode.sleeper(request.header.thread));
         if file.is_mapped() {
             self.cache.kernel.expect_dirty_pages().await;
         }
@@ -106,6 +126,13 @@ impl Adapter {
                 failpoint("fuse.fill.after_size").await;
             } else if !is_spoilt {
                 fill.finish();
+                if file.is_mapped() {
+                    self.pins.filled(file);
+                } else if !is_short && self.sends_apart(request, length) {
+                    // Its pages stay locked until then, so a drop that overtakes it waits.
+                    self.cache.kernel.reply_apart(request.header.unique, vec![data]).await;
+                    return Ok(Reply::Sent);
+                }
                 return Ok(Reply::Data(data));
             } else if is_read_ahead {
                 return Err(Errno::AGAIN);
@@ -130,6 +157,9 @@ impl Adapter {
         loop {
             if file.has_truncators() {
                 Box::pin(self.cache.outlast_truncators(file)).await;
+            }
+            if file.has_readers() {
+                Box::pin(self.cache.outlast_readers(file)).await;
             }
             file.admit_change().await;
             let turn = self.cache.hold_off_fills(file).await;
@@ -231,7 +261,7 @@ impl Adapter {
         let (changing, outcome) = loop {
             let changing = self.changing(file, (at != WriteAt::End).then_some(offset..end)).await?;
             file.note_change();
-            match self.fs.write_for(&open.handle, at, &write.data, sender).await {
+            match self.fs.write_bytes_for(&open.handle, at, &write.data, sender).await {
                 Err(Error::Displaced) if at == WriteAt::EndAt(offset) => drop(changing),
                 outcome => break (changing, outcome),
             }

@@ -30,6 +30,7 @@ use super::own_calls::OwnCalls;
 use super::priority::{LOAN, Loan};
 use super::procfs::{self, Procfs};
 use super::reply::Reply;
+use super::senders::Senders;
 use super::timeouts::Timeouts;
 use super::{
     Buffer, Credentials, Kernel, Place, Purpose, Rights, Sight, Walker, Write, WriteCall, callers, purposes,
@@ -47,6 +48,7 @@ pub struct Device {
     fd: AsyncFd<Arc<OwnedFd>>,
     timeouts: Timeouts,
     notifier: Notifier,
+    senders: Senders,
     procfs: Procfs,
     pub board: Rc<Board>,
     pub dead_man: Rc<DeadMan>,
@@ -63,7 +65,7 @@ impl Device {
         rustix::io::ioctl_fionbio(&fd, true)?;
         let fd = Arc::new(fd);
         let (notifier, board) = (Notifier::new(fd.clone()), Board::new()?);
-        let dead_man = DeadMan::new(board.clone(), &fd);
+        let (dead_man, senders) = (DeadMan::new(board.clone(), &fd), Senders::new(&fd));
         // SAFETY: an `Arc<OwnedFd>` keeps one and the same descriptor open for as long as it lives.
         let fd = unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE | Interest::ERROR) }?;
         let connection = mountpoint.connection();
@@ -72,6 +74,7 @@ impl Device {
             fd,
             timeouts: Timeouts::new()?,
             notifier,
+            senders,
             procfs,
             board,
             dead_man,
@@ -107,16 +110,30 @@ impl AsFd for Device {
 
 impl Kernel for Device {
     fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
+        if let Ok(Reply::Pieces(pieces)) = &reply {
+            return reply_with(self.fd.get_ref(), unique, pieces);
+        }
         let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Reply::Empty).parts();
         let mut parts = [part(&[]), part(head), self.timeouts.publish(timeouts), part(first), part(second)];
         let error = reply.as_ref().err().map_or(0, |errno| -errno.raw_os_error());
         let header = OutHeader::before(parts.iter().map(|part| part.iov_len).sum(), error, unique);
         parts[0] = part(header.as_bytes());
-        match write(self.fd.get_ref(), &parts) {
-            // The connection has been aborted, which `receive` is about to report.
-            Ok(()) | Err(Errno::NOENT) => {}
-            Err(errno) => tracing::warn!("the kernel refused a reply: {errno}"),
-        }
+        write_reply(self.fd.get_ref(), &parts);
+    }
+
+    fn reply_apart(&self, unique: u64, pieces: Vec<Bytes>) -> LocalBoxFuture<'static, ()> {
+        self.senders.send(unique, pieces).boxed_local()
+    }
+
+    fn reads_ended(&self, thread: u32) -> LocalBoxFuture<'static, Option<u64>> {
+        tokio::task::spawn_blocking(move || procfs::reads_ended(thread))
+            .map(Result::unwrap_or_default)
+            .boxed_local()
+    }
+
+    fn wakeful_holders(&self, ino: u64, users: Vec<u32>) -> LocalBoxFuture<'static, Vec<u32>> {
+        let look = tokio::task::spawn_blocking(move || super::descriptors::wakeful_holders(ino, users));
+        look.map(Result::unwrap_or_default).boxed_local()
     }
 
     fn expire_attributes(&self, inode: NodeId) -> bool {
@@ -328,6 +345,21 @@ pub(super) async fn receive<'a>(
             Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(None),
             Err(errno) => return Err(errno.into()),
         }
+    }
+}
+
+/// Answers a `READ`.
+pub(super) fn reply_with(fd: &OwnedFd, unique: u64, pieces: &[Bytes]) {
+    let header = OutHeader::before(pieces.iter().map(Bytes::len).sum(), 0, unique);
+    let parts = [header.as_bytes()].into_iter().chain(pieces.iter().map(|piece| &piece[..]));
+    write_reply(fd, &parts.map(part).collect::<Vec<_>>());
+}
+
+fn write_reply(fd: &OwnedFd, parts: &[libc::iovec]) {
+    match write(fd, parts) {
+        // The connection has been aborted, which `receive` is about to report.
+        Ok(()) | Err(Errno::NOENT) => {}
+        Err(errno) => tracing::warn!("the kernel refused a reply: {errno}"),
     }
 }
 

@@ -2,12 +2,15 @@
 //!
 //! `POSIX_ACL` has the kernel check permissions, as `default_permissions` does, before the node checks them again.
 //!
-//! Four are left out on purpose. `WRITEBACK_CACHE` would
+//! Three are left out on purpose. `WRITEBACK_CACHE` would
 //! have it keep writes from us. With `ATOMIC_O_TRUNC` it would zero `i_size` at some time after an `OPEN`. With
-//! `ASYNC_DIO` one thread could send requests without limit. With `AUTO_INVAL_DATA` any `stat` could wait for pages.
+//! `ASYNC_DIO` one thread could send requests without limit.
+//!
+//! `AUTO_INVAL_DATA` is the [gate](crate::cache::gate) of cached reads. It also has whoever stores a new time or size drop the pages.
 
 use std::io;
 
+use allmend_env::{Part, uses};
 use zerocopy::IntoBytes;
 
 use super::Kernel;
@@ -76,7 +79,10 @@ pub(super) fn agree(
             "this kernel's FUSE ({version}) is too old; use Linux 5.14 or later"
         )));
     }
-    let features = offered & if oldest_kernel { IN_OLDEST_KERNEL } else { WANTED };
+    let mut features = offered & if oldest_kernel { IN_OLDEST_KERNEL } else { WANTED };
+    if uses(Part::Gate) {
+        features = features & !feature::EXPLICIT_INVAL_DATA | feature::AUTO_INVAL_DATA;
+    }
     let answer = InitOut {
         major: abi::MAJOR,
         minor: abi::MINOR,

@@ -4,6 +4,7 @@
 pub mod abi;
 mod apart;
 pub mod board;
+pub mod buffers;
 mod callers;
 mod combing;
 pub mod dead_man;
@@ -23,6 +24,7 @@ pub mod purposes;
 pub mod reply;
 pub mod request;
 mod seal;
+mod senders;
 mod spare;
 mod submissions;
 pub mod sync_relay;
@@ -52,6 +54,23 @@ pub const WAIT_FOR_UNSEEN: std::time::Duration = std::time::Duration::from_milli
 pub trait Kernel {
     /// Answers the request with this number. Its sender acts on the answer when it next runs.
     fn reply(&self, unique: u64, reply: Result<Reply, Errno>);
+
+    /// Answers a `READ`, perhaps from another thread, so that later replies and notifications can overtake it.
+    /// The result is ready once the kernel has it, and may be dropped.
+    fn reply_apart(&self, unique: u64, pieces: Vec<Bytes>) -> LocalBoxFuture<'static, ()> {
+        self.reply(unique, Ok(Reply::Pieces(pieces)));
+        Box::pin(async {})
+    }
+
+    /// How many reads of any file `thread` has finished, if that can be learned.
+    fn reads_ended(&self, _thread: u32) -> LocalBoxFuture<'static, Option<u64>> {
+        Box::pin(async { None })
+    }
+
+    /// Those threads that may be in the middle of a call on the file with the number `ino`, which `users` have had open.
+    fn wakeful_holders(&self, _ino: u64, users: Vec<u32>) -> LocalBoxFuture<'static, Vec<u32>> {
+        Box::pin(async { users })
+    }
 
     /// Marks an inode's attributes invalid, and raises its `attr_version`, so that the kernel discards those in
     /// the reply to any request that it has already made (`fuse_reverse_inval_inode`). This never blocks.

@@ -110,6 +110,17 @@ pub(super) fn process_of(thread: u32) -> Option<u32> {
     numbers(&read(thread, "status")?, "Tgid:")?.first().copied()
 }
 
+/// See [`Kernel::reads_ended`](super::Kernel::reads_ended).
+pub fn reads_ended(thread: u32) -> Option<u64> {
+    field(&read(format_args!("{thread}/task/{thread}"), "io")?, "syscr:")?.trim().parse().ok()
+}
+
+/// Whether `thread` runs, waits for a processor, or sleeps where no signal reaches it.
+pub(super) fn is_wakeful(thread: u32) -> bool {
+    let status = read(thread, "status").unwrap_or_default();
+    field(&status, "State:").is_some_and(|state| state.trim().starts_with(['R', 'D']))
+}
+
 /// See [`Kernel::is_ring_worker`](super::Kernel::is_ring_worker). Its name is read, since `stat` can wait for an `execve`.
 pub fn is_ring_worker(thread: u32) -> bool {
     read(thread, "comm").is_some_and(|name| name.starts_with(b"iou-wrk-"))

@@ -17,6 +17,10 @@ pub enum Reply {
     Small([u8; 24], usize),
     /// Any other bytes.
     Data(Bytes),
+    /// The same, in pieces.
+    Pieces(Vec<Bytes>),
+    /// Nothing, since it has been [sent apart](super::Kernel::reply_apart). No kernel is given this.
+    Sent,
     /// Attributes, and how long the kernel may cache them.
     Attributes(Attr, [Timeout; 1]),
     /// The same, with the time of birth.
@@ -91,6 +95,7 @@ impl Reply {
     /// What comes before the timeouts, the timeouts, and the two parts that follow them.
     pub(super) fn parts(&self) -> (&[u8], &[Timeout], [&[u8]; 2]) {
         match self {
+            Self::Pieces(_) | Self::Sent => unreachable!("these take another way"),
             Self::Empty => (&[], &[], [&[], &[]]),
             Self::Small(bytes, len) => (&bytes[..*len], &[], [&[], &[]]),
             Self::Data(data) => (data, &[], [&[], &[]]),
@@ -105,6 +110,9 @@ impl Reply {
 
     /// The whole message that answers request `unique` now, for a kernel that takes it without delay.
     pub fn to_bytes(unique: u64, reply: &Result<Self, Errno>) -> Vec<u8> {
+        if let Ok(Self::Pieces(pieces)) = reply {
+            return Self::to_bytes(unique, &Ok(Self::Data(pieces.concat().into())));
+        }
         let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Self::Empty).parts();
         let (words, count) = Timeout::encode(timeouts, now());
         let body = [head, words[..count].as_bytes(), first, second].concat();
