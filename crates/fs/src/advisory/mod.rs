@@ -9,6 +9,9 @@
 //! that is alone with a file keeps the turn cached and finds no pins: it sends nothing at all.
 //!
 //! The turn is held only while asking, never while waiting for a lock and never with another cluster lock.
+//!
+//! One lock is shared only within a node: that by which SQLite says that it uses the index of a write-ahead log. The
+//! index is shared memory, which SQLite never syncs and rebuilds only if nobody uses it. So it must not outlive a node.
 
 mod intervals;
 mod line;
@@ -35,6 +38,10 @@ use self::table::{Origin, Table, Ticket};
 use crate::peers::OBSTACLE;
 use crate::{Error, Fs, Handle, Lock, Result, interrupt};
 
+/// What SQLite locks in the index of a write-ahead log for as long as it uses that, and how the index's name ends.
+const WAL_INDEX_IN_USE: Range<u64> = 128..129;
+const WAL_INDEX_SUFFIX: &[u8] = b"-shm";
+
 /// The files on which this node holds locks.
 #[derive(Default)]
 pub(crate) struct Advisory {
@@ -49,6 +56,7 @@ pub(crate) struct Advisory {
 /// One file on which this node holds locks.
 struct Locked {
     table: Table,
+    is_wal_index: bool,
     /// The pin on the file's turn, which tells other nodes to ask this one.
     _turn: Pin,
 }
@@ -108,7 +116,13 @@ impl Advisory {
     }
 
     fn obstacle(&self, file: FileId, wanted: &Claim, origin: Origin) -> Option<Claim> {
-        self.files.borrow().get(&file)?.table.obstacle(wanted, origin).cloned()
+        let files = self.files.borrow();
+        let Locked { table, is_wal_index, .. } = files.get(&file)?;
+        if *is_wal_index && origin == Origin::Elsewhere && wanted.bytes == WAL_INDEX_IN_USE {
+            let exclusive = |claim: &Claim| Claim { mode: Mode::Exclusive, ..claim.clone() };
+            return table.obstacle(&exclusive(wanted), origin).map(exclusive);
+        }
+        table.obstacle(wanted, origin).cloned()
     }
 
     fn next_ticket(&self) -> Ticket {
@@ -158,7 +172,10 @@ impl Fs {
                 Err(obstacle) => return Ok(Some(obstacle)),
             };
             interrupt::check()?;
-            let new = || Locked { table: Table::default(), _turn: turn.pin() };
+            let path = || self.kernel_cache()?.path(file);
+            let is_wal_index =
+                claim.bytes == WAL_INDEX_IN_USE && path().is_some_and(|it| it.ends_with(WAL_INDEX_SUFFIX));
+            let new = || Locked { table: Table::default(), is_wal_index, _turn: turn.pin() };
             self.advisory.files.borrow_mut().entry(file).or_insert_with(new);
         }
         let locking = handle.locking.get_or_init(|| Locking {
