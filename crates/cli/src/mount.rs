@@ -112,6 +112,11 @@ pub struct Args {
     // kernels lose.
     #[arg(long, hide = true)]
     oldest_kernel: bool,
+    /// For tests: mount Linux's LIO though it has several portal groups.
+    // It lets failovers be tried on a target that is not ours. Off, since a write that LIO holds behind a lost portal
+    // can undo a later one. See `journal/bug-lio-preempts-without-waiting.md`.
+    #[arg(long, hide = true)]
+    risk_late_writes: bool,
     /// For tests: make no checkpoint until the journal is full.
     // It gains the worst case of a replay: 0.2 to 1 s for 256 MiB, where an almost empty journal takes 2 ms. Off,
     // since any recovery could be that long. Turn it on to test or time recovery. See `journal/redo-journal.md`.
@@ -229,6 +234,11 @@ impl Args {
         };
         let join = async {
             let disk = self.disk.connect_and_warn().await?;
+            ensure!(
+                !disk.can_fail_over() || self.risk_late_writes || disk.capabilities().await?.preemption_waits,
+                "cannot mount {url}: Linux's LIO cannot end the writes of a portal group that is lost; give the target \
+                 one portal group, which may have several addresses"
+            );
             Fs::mount(disk, self.config()).await.with_context(|| format!("cannot mount {url}"))
         };
         let fs = tokio::select! {

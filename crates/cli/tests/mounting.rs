@@ -570,3 +570,14 @@ fn up_fails_if_a_node_dies_while_it_leaves() {
     assert!(!up.terminate().success());
     assert!(up.log().contains("node0 did not stop cleanly"), "{}", up.log());
 }
+
+#[test]
+fn a_disk_whose_preemption_waits_for_nothing_is_mounted_only_if_it_has_one_portal_group() {
+    let like_lio = vec!["--fault", "preempts_like_lio=true"];
+    Farm::with(1, Setup { disk_options: like_lio.clone(), ..Setup::default() }).finish();
+    let disk_options = [like_lio, vec!["--listen", "127.0.0.1:0"]].concat();
+    let farm = Farm::with(0, Setup { disk_options, ..Setup::default() });
+    let node = farm.spawn(0, |_| {});
+    node.wait_for_log("one portal group");
+    assert!(!node.wait().success());
+}

@@ -135,7 +135,7 @@ fn live_through(farm: &Farm, at: impl Fn(Moment)) {
     farm.run(mkfs.iter().chain(&["--chap-file", wrong.to_str().unwrap()])).expect_refusal("CHAP");
     farm.must(mkfs.iter().chain(&["--chap-file", &chap]));
     let mount = |index| {
-        let node = farm.spawn(index, |mount| _ = mount.args(["--chap-file", &chap]));
+        let node = farm.spawn(index, |mount| _ = mount.args(["--chap-file", &chap, "--risk-late-writes"]));
         node.wait_until_mounted();
         node
     };

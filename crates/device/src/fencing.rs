@@ -60,6 +60,8 @@ pub struct Capabilities {
     pub aptpl: bool,
     /// It is doing so now.
     pub aptpl_active: bool,
+    /// Its preemption waits for the victim's writes, so that those of a lost path can be waited for through another.
+    pub preemption_waits: bool,
 }
 
 /// While the reservation stands, only registered keys may write. A handle gets one key, once: when that has

@@ -149,6 +149,7 @@ impl Fencing for Initiator {
             all_registrants: if lists_types { bit(4, 0x80) } else { answered },
             aptpl: bit(2, 0x01),
             aptpl_active: bit(3, 0x01),
+            preemption_waits: self.shared.unit.preemption_waits,
         })
     }
 }
