@@ -5,8 +5,10 @@ use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_cluster::{SlotState, Status};
 use allmend_env::net::Listener;
 use allmend_format::Protocols;
 use allmend_fs::{Config, FileId, Fs};
@@ -74,6 +76,12 @@ pub struct Args {
     /// How long a disk with several controllers may hold the commands of a node that still answers. [default: 90s]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     failover_time: Option<Duration>,
+    /// After a fence, join again under the same mount. Jobs that may have lost a change or a lock get EIO.
+    #[arg(long)]
+    rejoin: bool,
+    /// Write buffers back, and commit, after this long. The sooner, the fewer jobs a fence costs. [default: 400ms]
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
+    commit_after: Option<Duration>,
     /// Keep this machine's programs from changing anything. The node itself still writes to the disk.
     // It guards the volume from this machine's jobs; no gain in speed was measured. Off, since most nodes write.
     // Turn it on where frames are only viewed or backed up. It has no entry in the journal.
@@ -268,7 +276,7 @@ impl Args {
         }
         let ending = tokio::select! {
             biased;
-            ending = session.serve(quit) => ending,
+            ending = session.serve(quit, self.rejoin.then_some(async || self.join_again().await)) => ending,
             () = leaving::abandoned(fs.cluster(), signals) => {
                 bail!("ended without leaving; every call on {dir} fails until it is mounted again")
             }
@@ -283,6 +291,43 @@ impl Args {
         Ok(())
     }
 
+    /// A new incarnation, as soon as the disk and the other nodes can be reached.
+    async fn join_again(&self) -> Option<Rc<Fs>> {
+        const PATIENCE: Duration = Duration::from_secs(600);
+        const PAUSE: Duration = Duration::from_millis(200);
+        let attempt = async || -> Result<Rc<Fs>> {
+            let (disk, superblock) = self.disk.open_volume().await?;
+            let mount = async {
+                let status = allmend_cluster::status(&disk, &superblock).await?;
+                ensure!(self.reaches_peers(&status).await, "the other nodes cannot be reached");
+                Ok(Fs::mount(disk.clone(), self.config()).await?)
+            };
+            mount.await.inspect_err(|_| disk.close())
+        };
+        let began = allmend_env::now();
+        while began.elapsed() < PATIENCE {
+            match attempt().await {
+                Ok(fs) => return Some(fs),
+                Err(error) => tracing::info!("cannot rejoin yet: {error:#}"),
+            }
+            allmend_env::sleep(PAUSE).await;
+        }
+        None
+    }
+
+    /// Whether most of a few members take a connection. A node that joined without that would stall them again.
+    async fn reaches_peers(&self, status: &Status) -> bool {
+        let name = self.config().cluster.name;
+        let others = status.slots.iter().filter(|slot| slot.state == SlotState::Active && slot.name != name);
+        let mut balance = 0;
+        for address in others.filter_map(|slot| slot.address).take(3) {
+            let knock = allmend_env::net::connect(address, self.listen.map(|own| own.ip()));
+            let answer = allmend_env::timeout(Duration::from_millis(100), knock).await;
+            balance += if matches!(answer, Ok(Ok(_))) { 1 } else { -1 };
+        }
+        balance >= 0
+    }
+
     fn config(&self) -> Config {
         let mut config = Config { cache_bytes: self.cache_size as _, ..Config::default() };
         let host = || rustix::system::uname().nodename().to_string_lossy().into_owned();
@@ -290,6 +335,12 @@ impl Args {
         config.cluster.protocols = self.protocols;
         config.cluster.listen = self.listen;
         config.unmapping.bytes_per_second = self.unmap_rate;
+        if let Some(time) = self.commit_after {
+            (config.journal.commit_after, config.write_back_after) = (time, Some(time));
+        }
+        if self.rejoin {
+            config.spare_orphans = Duration::from_secs(60);
+        }
         let timing = &mut config.cluster.timing;
         timing.beat = self.heartbeat_interval.unwrap_or(timing.beat);
         timing.suspect_after = self.suspect_after.unwrap_or(timing.suspect_after);

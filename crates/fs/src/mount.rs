@@ -42,6 +42,10 @@ pub struct Config {
     pub cache_bytes: usize,
     /// When free space goes back to a thin disk.
     pub unmapping: Unmapping,
+    /// How long deleted files are kept after a recovery, for a node that rejoins.
+    pub spare_orphans: Duration,
+    /// How long a write may stay in its buffer, if not the usual time.
+    pub write_back_after: Option<Duration>,
 }
 
 impl Default for Config {
@@ -51,6 +55,8 @@ impl Default for Config {
             journal: Default::default(),
             cache_bytes: 512 << 20,
             unmapping: Default::default(),
+            spare_orphans: Duration::ZERO,
+            write_back_after: None,
         }
     }
 }
@@ -100,10 +106,13 @@ impl Fs {
         mounted.replace(Rc::downgrade(&fs));
         let watched = fs.clone();
         let watchdog = env::spawn(async move { watched.cluster.stop(watched.journal.failed().await) });
-        fs.life.tasks.borrow_mut().push(watchdog);
+        fs.life
+            .tasks
+            .borrow_mut()
+            .extend([watchdog, env::spawn(fs.clone().spare_orphans(config.spare_orphans))]);
         let started = tokio::select! {
             biased;
-            started = fs.start(config.unmapping) => started,
+            started = fs.start(config.unmapping, config.write_back_after) => started,
             // A dead node's journal cannot be replayed, so its locks will never come back. To wait for them
             // would also keep out `fsck`, which could repair the journal.
             error = fs.cluster.recovery_stuck() => {
@@ -166,7 +175,7 @@ impl Fs {
     }
 
     /// Reads this slot's ledger, and starts to answer other nodes and to work in the background.
-    async fn start(self: &Rc<Self>, unmapping: Unmapping) -> Result<()> {
+    async fn start(self: &Rc<Self>, unmapping: Unmapping, write_back_after: Option<Duration>) -> Result<()> {
         self.serve_growth();
         self.serve_totals();
         self.serve_directories();
@@ -194,7 +203,7 @@ impl Fs {
             env::spawn(self.clone().lead_call_ins()),
             env::spawn(self.clone().sweep_orphans()),
             env::spawn(self.clone().adopt_ledgers()),
-            env::spawn(self.clone().write_back_old()),
+            env::spawn(self.clone().write_back_old(write_back_after)),
             env::spawn(self.clone().catch_up_on_extensions()),
         ]);
         Ok(())

@@ -135,6 +135,11 @@ impl Fs {
         Ok(survey.err().map(|Obstacle(held, _)| held))
     }
 
+    /// Whether a lock was taken through `handle`, and this node still holds any on its file.
+    pub fn holds_locks_on(&self, handle: &Handle) -> bool {
+        handle.has_locked() && self.advisory.files.borrow().contains_key(&handle.file())
+    }
+
     /// Whether `locker` has an exclusive lock on any of these bytes, through whichever handle it was taken.
     pub fn holds_write_lock(&self, handle: &Handle, locker: Locker, bytes: &Range<u64>) -> bool {
         self.advisory.files.borrow().get(&handle.file()).is_some_and(|it| it.table.holds(locker, bytes))

@@ -54,6 +54,10 @@ impl Handle {
     pub fn file(&self) -> FileId {
         self.file
     }
+
+    pub(crate) fn has_unreported_failure(&self) -> bool {
+        self.open.as_ref().is_some_and(|open| open.failures.borrow().0 != self.failures_seen.get())
+    }
 }
 
 impl Fs {

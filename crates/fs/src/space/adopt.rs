@@ -175,7 +175,8 @@ impl Fs {
         for entry in ledger.entries() {
             match entry {
                 Entry::Space(extent) => self.pool.add(extent),
-                Entry::Orphan(file) => self.orphans.schedule(file, Duration::ZERO),
+                // A mount that has rejoined may be about to open it again.
+                Entry::Orphan(file) => self.orphans.schedule(file, Duration::from_secs(1)),
             }
         }
         if ledger.head().is_some_and(Block::has_unmapped_journal) {

@@ -54,12 +54,23 @@ pub(crate) struct Orphans {
     in_doubt: RefCell<FxHashSet<FileId>>,
     /// Admits the tasks that fetch the locks which a sweep did not have.
     fetches: Semaphore,
+    /// Until then, only a shortage starts a sweep.
+    spared_until: Cell<Instant>,
 }
 
 impl Default for Orphans {
     fn default() -> Self {
-        let (queue, listed, turn, left, nameless, in_doubt) = Default::default();
-        Self { queue, listed, turn, left, nameless, in_doubt, fetches: Semaphore::new(SWEEP_WIDTH) }
+        let (queue, listed, turn, left, nameless, in_doubt, spared_until) = Default::default();
+        Self {
+            queue,
+            listed,
+            turn,
+            left,
+            nameless,
+            in_doubt,
+            spared_until,
+            fetches: Semaphore::new(SWEEP_WIDTH),
+        }
     }
 }
 
@@ -137,6 +148,7 @@ impl Fs {
     pub(crate) async fn sweep_orphans(self: Rc<Self>) {
         loop {
             let first = self.orphans.queue.borrow().first_key_value().map(|((due, _), _)| *due);
+            let first = first.map(|due| due.max(self.orphans.spared_until.get()));
             match first.map(|due| due.saturating_duration_since(env::now())) {
                 None => self.orphans.listed.notified().await,
                 Some(Duration::ZERO) => {
@@ -147,6 +159,19 @@ impl Fs {
                 }
                 Some(wait) => _ = env::timeout(wait, self.orphans.listed.notified()).await,
             }
+        }
+    }
+
+    /// Frees nothing for a `time` after each recovery. The dead node's pins have ended, but it may come back for its files.
+    pub(crate) async fn spare_orphans(self: Rc<Self>, time: Duration) {
+        let mut views = self.cluster.views();
+        let mut before = views.borrow_and_update().clone();
+        while !time.is_zero() && views.changed().await.is_ok() {
+            let view = views.borrow_and_update().clone();
+            if before.members.iter().any(|it| it.standing.is_silent() && view.standing(it.node).is_none()) {
+                self.orphans.spared_until.set(env::now() + time);
+            }
+            before = view;
         }
     }
 

@@ -157,6 +157,10 @@ impl Inodes {
         self.files.values().filter(is_exposed).cloned().collect()
     }
 
+    pub fn with_pages(&self) -> Vec<Rc<File>> {
+        self.files.values().filter(|file| file.has_pages()).cloned().collect()
+    }
+
     pub fn get(&self, id: NodeId) -> Option<Rc<Inode>> {
         self.by_id.get(&id).cloned()
     }

@@ -8,6 +8,7 @@ use zerocopy::FromBytes;
 
 use super::abi::{InHeader, NodeId, Opcode, TransferIn, WRITE_CACHE};
 
+#[derive(Clone)]
 pub struct Request {
     pub header: InHeader,
     arguments: Bytes,
@@ -24,7 +25,7 @@ impl Request {
         Some(request)
     }
 
-    fn is_write_back(&self) -> bool {
+    pub fn is_write_back(&self) -> bool {
         self.opcode() == Some(Opcode::Write)
             && self.peek().is_ok_and(|write: TransferIn| write.flags & WRITE_CACHE != 0)
     }
