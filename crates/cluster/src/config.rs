@@ -45,7 +45,7 @@ pub struct Timing {
 
 impl Timing {
     /// How long a heartbeat lets its writer answer from its caches, from when it was sent.
-    pub const LEASE: Duration = Duration::from_millis(500);
+    pub const LEASE: Duration = Duration::from_millis(250);
 
     /// How much longer the others wait. It covers clocks whose rates differ by up to 2%, the
     /// kernel's rounding of timeouts, and a timeout that the kernel starts late.
@@ -54,7 +54,7 @@ impl Timing {
     /// For how long the view must have distrusted a node before its recovery may end. Whoever has found a
     /// node trusted more recently than this knows, without asking the disk, that it has not been recovered
     /// since.
-    pub const NOTICE: Duration = Duration::from_millis(180);
+    pub const NOTICE: Duration = Duration::from_millis(90);
 
     /// How much of the notice is not relied on, for clocks whose rates differ by up to 2%.
     pub const NOTICE_MARGIN: Duration = Duration::from_millis(5);
@@ -63,7 +63,7 @@ impl Timing {
     pub fn check(&self) -> Result<(), &'static str> {
         let rules = [
             (self.beat >= Duration::from_millis(10), "the heartbeat's interval must be at least 10ms"),
-            (self.beat <= Self::LEASE / 2, "the heartbeat's interval must be at most 250ms, half the lease"),
+            (self.beat <= Self::LEASE / 2, "the heartbeat's interval must be at most 125ms, half the lease"),
             (self.suspect_after >= self.beat * 2, "suspicion must wait for at least two heartbeats"),
             (self.fence_after >= self.suspect_after, "fencing must wait at least as long as suspicion"),
         ];
@@ -84,9 +84,9 @@ impl Timing {
 impl Default for Timing {
     fn default() -> Self {
         Self {
-            beat: Duration::from_millis(100),
-            suspect_after: Duration::from_millis(250),
-            fence_after: Duration::from_secs(3),
+            beat: Duration::from_millis(50),
+            suspect_after: Duration::from_millis(125),
+            fence_after: Duration::from_millis(400),
             partition_after: Duration::from_secs(2),
             failover: Duration::from_secs(90),
             added_latency: Duration::ZERO,
