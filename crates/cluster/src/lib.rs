@@ -31,6 +31,7 @@ mod read_errors;
 mod recovery;
 mod registrant;
 mod remap;
+mod resign;
 mod ring;
 mod silence;
 mod slot_lock;

@@ -39,7 +39,7 @@ use crate::strays::without_the_known;
 use crate::{Result, Stopped, Timing, void};
 
 /// A node that writes this many heartbeats without answering is cut off rather than slow.
-const BEATS_BEFORE_SURVEY: u32 = 4;
+const BEATS_BEFORE_SURVEY: u32 = 8;
 
 /// A guardian with a new ward *sweeps*: it reads the heartbeats of the other members too. If there are more
 /// suspects than this, the guardians divide the members among them.

@@ -104,6 +104,11 @@ impl Peers {
         self.ask(peer, |link| link.last_beat).unwrap_or_default()
     }
 
+    /// When anything last came from `peer`.
+    pub fn last_heard(&self, peer: NodeId) -> Duration {
+        self.ask(peer, |link| link.last_heard).flatten().unwrap_or_default()
+    }
+
     /// Whether a caller on this node is waiting for an answer from `peer`.
     pub fn has_open_calls(&self, peer: NodeId) -> bool {
         self.ask(peer, |link| link.calls.values().any(|caller| !caller.is_closed())).unwrap_or(false)
