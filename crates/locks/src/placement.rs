@@ -5,6 +5,7 @@
 //! only the partitions of the nodes that came or went. The hashes are part of the protocol.
 
 use std::cmp::Reverse;
+use std::sync::LazyLock;
 
 use allmend_cluster::{Standing, View};
 use allmend_format::NodeId;
@@ -17,6 +18,9 @@ use crate::Key;
 
 /// How many of one creator's serials in a row share a partition.
 const SERIALS_TOGETHER: u32 = 128;
+
+/// For an experiment: only this many nodes keep locks, those in the lowest active slots. All must be told the same.
+static BENCH: LazyLock<Option<usize>> = LazyLock::new(|| std::env::var("ALLMEND_KEEPERS").ok()?.parse().ok());
 
 /// A share of the keys. One from the network may be out of range.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -80,6 +84,11 @@ impl Placement {
             view.members.iter().map(|member| (member.node, member.standing)).collect();
         let is_active = |node: &NodeId| standings.get(node) == Some(&Standing::Active);
         let active: Vec<_> = view.members.iter().map(|member| member.node).filter(is_active).collect();
+        if let Some(bench) = *BENCH {
+            let bench = &active[..bench.min(active.len())];
+            let keepers = self.partitions().map(|partition| best(partition, bench)).collect();
+            return Self { view_number: view.number, keepers, standings };
+        }
         let newcomers: Vec<_> = active.iter().copied().filter(|node| !self.is_active(*node)).collect();
         let keepers = self.partitions().map(|partition| match self.keepers(partition) {
             keepers if keepers.iter().all(is_active) => best(partition, keepers.iter().chain(&newcomers)),
