@@ -40,6 +40,7 @@ mod stats;
 mod status;
 mod stranded;
 mod strays;
+mod unrest;
 mod view;
 mod view_batch;
 mod view_store;

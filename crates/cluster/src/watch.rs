@@ -36,6 +36,7 @@ use crate::silence::{Port, Silence};
 use crate::slots::Reading;
 use crate::stranded::Stranding;
 use crate::strays::without_the_known;
+use crate::unrest::Unrest;
 use crate::{Result, Stopped, Timing, void};
 
 /// A node that writes this many heartbeats without answering is cut off rather than slow.
@@ -68,15 +69,23 @@ struct Watch {
     cases: BTreeMap<NodeId, Case>,
     /// These outlast the cases, since a slow node is suspected and cleared again and again.
     lags: BTreeMap<NodeId, Lag>,
+    /// What the timeouts are multiplied by just now.
+    stretch: f64,
 }
 
 /// Looks around at every tick, and at once on news. Runs for as long as the node does.
 pub(crate) async fn keep_watch(node: Rc<Node>) {
     let mut views = node.me.views.subscribe();
-    let mut watch =
-        Watch { node: node.clone(), watched: BTreeMap::new(), cases: BTreeMap::new(), lags: BTreeMap::new() };
-    let mut alarm = Alarm::default();
+    let mut watch = Watch {
+        node: node.clone(),
+        watched: BTreeMap::new(),
+        cases: BTreeMap::new(),
+        lags: BTreeMap::new(),
+        stretch: 1.0,
+    };
+    let (mut alarm, mut unrest) = (Alarm::default(), Unrest::default());
     loop {
+        watch.stretch = unrest.stretch(node.me.views.roster());
         let next_look = watch.look_around().await.unwrap_or_else(|error| {
             tracing::debug!("cannot watch the others: {error}");
             node.me.next_at(Pace::Busy)
@@ -94,7 +103,8 @@ impl Watch {
     /// Acts on the table above, and says when to look again. A tick is skipped only if a look
     /// then could find nothing, so idling never delays the discovery of a death.
     async fn look_around(&mut self) -> Result<Instant> {
-        let timing = self.node.me.timing;
+        let mut timing = self.node.me.timing;
+        timing.suspect_after = timing.suspect_after.mul_f64(self.stretch);
         self.mind_own_standing().await?;
         self.accuse(&self.node.peers.take_refusals(), "its port refuses connections").await?;
 
@@ -241,7 +251,10 @@ impl Watch {
     /// Opens a survey if some member keeps beating on the disk but does not answer.
     async fn survey_if_cut_off(&mut self) -> Result<()> {
         let views = &self.node.me.views;
-        let cut_off = self.cases.iter().find(|(_, case)| case.beats_unanswered >= BEATS_BEFORE_SURVEY);
+        let cut_off = self
+            .cases
+            .iter()
+            .find(|(_, case)| case.beats_unanswered >= BEATS_BEFORE_SURVEY * self.stretch as u32);
         if let Some((node, _)) = cut_off
             && views.edit(|roster| _ = roster.head.survey.get_or_insert(roster.head.number + 1)).await?
         {
@@ -314,7 +327,8 @@ impl Watch {
                 // A new guardian may know the heartbeat from a sweep, and have only just begun to ask.
                 let port = peers.port(ward);
                 let is_known = port != Port::Silent || peers.unanswered_by(ward) >= me.timing.fence_after / 3;
-                lags || is_stranded || (is_known && silence.length() >= port.patience(me))
+                let stretch = if port == Port::Refuses { 1.0 } else { self.stretch };
+                lags || is_stranded || (is_known && silence.length() >= port.patience(me).mul_f64(stretch))
             }
             Some(State::Evicted | State::Expired) => true,
             _ => false,
