@@ -9,7 +9,7 @@ use crate::common::{Farm, Process, Setup, Signal, allmend, contents, wait_until}
 use rustix::io::Errno;
 
 fn is_mounted(path: &Path) -> bool {
-    fs::read_to_string("/proc/self/mounts").unwrap().contains(&format!(" {} ", path.display()))
+    allmend_mount::MountTable::read().unwrap().iter().any(|mount| mount.dir() == path)
 }
 
 fn flip(farm: &Farm, offset: u64, bit: u8) {

@@ -3,16 +3,14 @@
 use std::path::{Path, PathBuf};
 
 use allmend_iscsi::Url;
+use allmend_mount::MountTable;
 use rustix::process::Pid;
 
 /// The directory and the disk of each mount, the latest first.
 pub fn all() -> Vec<(PathBuf, Url)> {
-    let table = std::fs::read("/proc/self/mounts").unwrap_or_default();
-    let mount = |line: &str| match line.split(' ').collect::<Vec<_>>()[..] {
-        [url, dir, "fuse.allmend", ..] => Some((dir.replace("\\040", " ").into(), url.parse().ok()?)),
-        _ => None,
-    };
-    String::from_utf8_lossy(&table).lines().rev().filter_map(mount).collect()
+    let table = MountTable::read().unwrap_or_default();
+    let ours = table.iter().rev().filter(|mount| mount.is_ours());
+    ours.filter_map(|mount| Some((mount.dir(), mount.source().parse().ok()?))).collect()
 }
 
 /// Reads a disk's URL, or finds the disk that is mounted on a directory.

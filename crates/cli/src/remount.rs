@@ -4,6 +4,7 @@
 
 use std::path::Path;
 
+use allmend_mount::MountTable;
 use anyhow::{Context, Result, bail};
 use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
@@ -28,15 +29,12 @@ pub fn flags_at(dir: &Path) -> Result<MountFlags> {
     let none = || format!("no Allmend volume is mounted on {}; leave `remount` out", dir.display());
     let stat =
         rustix::fs::statx(CWD, dir, AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID).with_context(none)?;
-    let table = std::fs::read("/proc/self/mountinfo")?;
-    let (table, start) = (String::from_utf8_lossy(&table), format!("{} ", stat.stx_mnt_id));
-    let options = (table.lines())
-        .find(|line| line.starts_with(&start) && line.contains(" - fuse.allmend "))
-        .filter(|_| stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
-        .and_then(|line| line.split(' ').nth(5))
+    let table = MountTable::read()?;
+    let mount = (table.containing(dir)?)
+        .filter(|mount| mount.is_ours() && stat.stx_attributes.contains(StatxAttributes::MOUNT_ROOT))
         .with_context(none)?;
     let mut flags = MountFlags::NOATIME;
-    options.split(',').for_each(|option| _ = apply(option, &mut flags));
+    mount.flags().for_each(|option| _ = apply(option, &mut flags));
     Ok(flags - MountFlags::NOEXEC)
 }
 

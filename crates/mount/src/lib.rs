@@ -14,7 +14,7 @@ mod polling;
 mod session;
 mod watchdog;
 
-pub use mountpoint::{clear_dead, is_dead};
+pub use mountpoint::{Mount, MountTable, clear_dead, is_dead};
 pub use session::{Ending, Session};
 
 /// How to mount.

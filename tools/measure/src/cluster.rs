@@ -8,6 +8,7 @@ use std::process::Command;
 use std::thread;
 use std::time::Duration;
 
+use allmend_mount::MountTable;
 use allmend_torture::{Process, clear_mounts, until};
 use anyhow::{Context, Result, ensure};
 use rustix::mount::{UnmountFlags, unmount};
@@ -77,8 +78,8 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn wait_for_mount(&mut self, node: usize) -> Result<()> {
-        let (entry, process) = (format!(" {} ", self.mounts[node].display()), &mut self.nodes[node]);
-        let mounted = || fs::read_to_string("/proc/self/mountinfo").is_ok_and(|table| table.contains(&entry));
+        let (dir, process) = (&self.mounts[node], &mut self.nodes[node]);
+        let mounted = || MountTable::read().is_ok_and(|table| table.iter().any(|it| it.dir() == *dir));
         until(PATIENCE, || mounted() || process.exit().is_some());
         ensure!(mounted() && process.exit().is_none(), "node {node} did not mount: {}", process.last_words());
         Ok(())

@@ -15,6 +15,8 @@ use crate::callers::procfs::read;
 use crate::callers::submissions::{self, Operation, Submission, Submissions};
 use allmend_fuse::{Buffer, MappedPart};
 
+use crate::mountpoint::Connection;
+
 /// A thread that has sent its request may not have gone to sleep yet. It is given this many times [`SLEEP_POLL`].
 const SLEEP_POLLS_MAX: u32 = 50_000;
 const SLEEP_POLL: Duration = Duration::from_micros(100);
@@ -135,7 +137,13 @@ pub(crate) fn maps(thread: u32) -> String {
 }
 
 /// See [`Kernel::buffer_of`](allmend_fuse::Kernel::buffer_of).
-pub fn buffer_of(thread: u32, connection: u32, ino: u64, bytes: Range<u64>, may_repeat: bool) -> Buffer {
+pub fn buffer_of(
+    thread: u32,
+    connection: Connection,
+    ino: u64,
+    bytes: Range<u64>,
+    may_repeat: bool,
+) -> Buffer {
     let mappings: Vec<_> = maps(thread).lines().filter_map(|line| shared_mapping(line, connection)).collect();
     if mappings.is_empty() {
         return Buffer::Elsewhere;
@@ -284,13 +292,13 @@ struct Mapping {
     offset: u64,
 }
 
-fn shared_mapping(line: &str, connection: u32) -> Option<Mapping> {
+fn shared_mapping(line: &str, connection: Connection) -> Option<Mapping> {
     let mut fields = line.split_ascii_whitespace();
     let ((start, end), rights) = (fields.next()?.split_once('-')?, fields.next()?);
     let (offset, (major, minor), ino) = (fields.next()?, fields.next()?.split_once(':')?, fields.next()?);
     let mapping = Mapping { addresses: hex(start)?..hex(end)?, ino: ino.parse().ok()?, offset: hex(offset)? };
-    (rights.contains('w') && rights.ends_with('s') && (hex(major)?, hex(minor)?) == (0, connection.into()))
-        .then_some(mapping)
+    let device = Connection { major: hex(major)? as u32, minor: hex(minor)? as u32 };
+    (rights.contains('w') && rights.ends_with('s') && device == connection).then_some(mapping)
 }
 
 /// Where the `wanted` bytes of a buffer that is made of `segments` lie in `mappings`.
@@ -324,7 +332,9 @@ mod tests {
             "3000-4000 rw-p 0 00:2a 7 /a",
             "9000-a000 rw-s 0 00:2b 7 /c",
         ];
-        let mappings = Vec::from_iter(lines.iter().filter_map(|line| shared_mapping(line, 0x2a)));
+        let mappings = Vec::from_iter(
+            lines.iter().filter_map(|line| shared_mapping(line, Connection { major: 0, minor: 0x2a })),
+        );
         let found = parts(&[0x9000..0x9100, 0x2f00..0x3100, 0x1000..0x2000], &mappings, 0x180..0x400);
         let part = |bytes, offset| MappedPart { bytes, ino: 7, offset };
         assert_eq!(found, [part(0..0x80, 0x9f80), part(0x180..0x280, 0x8000)]);

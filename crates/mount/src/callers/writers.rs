@@ -13,6 +13,7 @@ use crate::callers::dialects::FOREIGN;
 use crate::callers::procfs::{is_ring_worker, read};
 use crate::callers::submissions::{Operation, Submission, Submissions};
 use crate::callers::syscall::{Descriptors, Memory, is_worker, registers, stack, submissions};
+use crate::mountpoint::{Connection, MountTable};
 
 /// So many of a program's descriptors are searched for one of a file.
 const DESCRIPTORS_MAX: usize = 1024;
@@ -133,7 +134,12 @@ fn whole(write: &Write, segments: &[Range<u64>], memory: &Memory) -> Option<Byte
 
 /// See [`Kernel::uses_direct_descriptor`](allmend_fuse::Kernel::uses_direct_descriptor). A ring's entries may be hidden or reused,
 /// so it is taken to unless its program is seen to have an ordinary descriptor.
-pub fn uses_direct_descriptor(thread: u32, connection: u32, ino: u64, has_other_writers: bool) -> bool {
+pub fn uses_direct_descriptor(
+    thread: u32,
+    connection: Connection,
+    ino: u64,
+    has_other_writers: bool,
+) -> bool {
     let call = registers(thread);
     // A thread that dumps core is in no call either, and has no descriptor.
     if !call.map_or_else(|| is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter) {
@@ -158,11 +164,8 @@ pub fn uses_direct_descriptor(thread: u32, connection: u32, ino: u64, has_other_
 }
 
 /// Whether the `mount` of `thread` is seen to be of this `connection`. Any other file system can have the same file numbers.
-fn is_of_this_volume(thread: u32, mount: u64, connection: u32) -> bool {
-    let mounts = std::fs::read(format!("/proc/{thread}/mountinfo")).unwrap_or_default();
-    let (start, device) = (format!("{mount} "), format!("0:{connection}"));
-    let is_ours = |line: &str| line.split(' ').nth(2) == Some(&device);
-    String::from_utf8_lossy(&mounts).lines().find(|line| line.starts_with(&start)).is_some_and(is_ours)
+fn is_of_this_volume(thread: u32, mount: u64, connection: Connection) -> bool {
+    MountTable::of(thread).is_ok_and(|table| table.with_id(mount).is_some_and(|it| it.is_of(connection)))
 }
 
 /// See [`Kernel::asks_to_truncate`](allmend_fuse::Kernel::asks_to_truncate).

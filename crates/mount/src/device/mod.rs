@@ -40,7 +40,7 @@ use crate::callers::{purposes, syscall, writers};
 use crate::device::notifier::Notifier;
 use crate::device::own_calls::OwnCalls;
 use crate::device::timeouts::Timeouts;
-use crate::mountpoint::Mountpoint;
+use crate::mountpoint::{Connection, Mountpoint};
 use crate::watchdog::board::Board;
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
@@ -54,7 +54,7 @@ pub struct Device {
     procfs: Procfs,
     pub board: Rc<Board>,
     own_calls: OwnCalls,
-    connection: u32,
+    connection: Connection,
     /// Where it is mounted.
     path: PathBuf,
 }

@@ -29,6 +29,7 @@ use tokio::sync::oneshot;
 
 use crate::device::apart::apart;
 use crate::mountpoint::spare::clone_mount;
+use crate::mountpoint::{Connection, MountTable};
 
 /// `FILEID_INO64_GEN`.
 const HANDLE_TYPE: u32 = 0x81;
@@ -50,7 +51,7 @@ type Spare = future::Shared<LocalBoxFuture<'static, Option<Arc<OwnedFd>>>>;
 
 struct Shared {
     path: PathBuf,
-    connection: u32,
+    connection: Connection,
     state: Mutex<State>,
 }
 
@@ -67,7 +68,7 @@ struct State {
 
 impl OwnCalls {
     /// For the mount with this `connection`, which was attached at `path`.
-    pub fn new(path: &Path, connection: u32) -> Self {
+    pub fn new(path: &Path, connection: Connection) -> Self {
         let shared = Arc::new(Shared { path: path.to_owned(), connection, state: Mutex::default() });
         Self { shared, spare: RefCell::default() }
     }
@@ -226,7 +227,7 @@ impl Shared {
         let attr = statx(&root, AtFlags::STATX_DONT_SYNC)?;
         let is_plain =
             matches!(libc::mode_t::from(attr.stx_mode) & libc::S_IFMT, libc::S_IFDIR | libc::S_IFREG);
-        (is_plain && (attr.stx_dev_major, attr.stx_dev_minor) == (0, self.connection)).then_some(root)
+        (is_plain && Connection::of(&attr) == self.connection).then_some(root)
     }
 
     /// Any file of the mount does as well as its root, for a file handle.
@@ -251,13 +252,8 @@ impl Shared {
 
     /// The mount may have been moved, or bound elsewhere and then detached.
     fn root_elsewhere(&self) -> Option<OwnedFd> {
-        let (table, device) = (std::fs::read("/proc/self/mountinfo").ok()?, format!("0:{}", self.connection));
-        // A line begins with the mount's id, its parent's, its device, its root and its path.
-        String::from_utf8_lossy(&table).lines().find_map(|line| match line.split(' ').collect::<Vec<_>>()[..]
-        {
-            [_, _, its_device, _, path, ..] if its_device == device => self.root_at(Path::new(path)),
-            _ => None,
-        })
+        let table = MountTable::read().ok()?;
+        table.iter().filter(|mount| mount.is_of(self.connection)).find_map(|mount| self.root_at(&mount.dir()))
     }
 }
 

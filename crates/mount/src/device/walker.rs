@@ -15,6 +15,7 @@ use rustix::mount::{OpenTreeFlags, open_tree};
 use tokio::sync::oneshot;
 
 use crate::device::apart::apart;
+use crate::mountpoint::Connection;
 
 const STACK_BYTES: usize = 128 << 10;
 
@@ -23,7 +24,7 @@ const COPY: OpenTreeFlags = OpenTreeFlags::OPEN_TREE_CLONE
     .union(OpenTreeFlags::AT_EMPTY_PATH);
 
 /// See [`Kernel::walker`](allmend_fuse::Kernel::walker).
-pub async fn start((mount, connection): (PathBuf, u32), names: Vec<Bytes>) -> Option<Walker> {
+pub async fn start((mount, connection): (PathBuf, Connection), names: Vec<Bytes>) -> Option<Walker> {
     let ((introduce, introduced), (go, told_to_go), (end, ended)) =
         (oneshot::channel(), mpsc::channel(), oneshot::channel());
     let prepare = move || {
@@ -43,11 +44,11 @@ pub async fn start((mount, connection): (PathBuf, u32), names: Vec<Bytes>) -> Op
     Some((introduced.await.ok()?, walk.boxed_local()))
 }
 
-fn walk(mount: &Path, connection: u32, names: &[Bytes]) -> Option<Walk> {
+fn walk(mount: &Path, connection: Connection, names: &[Bytes]) -> Option<Walk> {
     let how = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
     let mut dir = open(mount, how, Mode::empty()).ok()?;
     let root = statx(&dir, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-    if (root.stx_dev_major, root.stx_dev_minor) != (0, connection) {
+    if Connection::of(&root) != connection {
         return None;
     }
     // One name at a time, since the path may be longer than a call can take.

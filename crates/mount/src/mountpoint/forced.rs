@@ -13,8 +13,10 @@ use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
+use crate::mountpoint::Connection;
+
 /// Drops the pages of every file of this `connection` that some process has open for reading.
-pub fn drop_pages(connection: u32) {
+pub fn drop_pages(connection: Connection) {
     for process in numbers_in(Path::new("/proc")) {
         let list = format!("/proc/{process}/fd");
         for fd in numbers_in(Path::new(&list)) {
@@ -30,14 +32,14 @@ fn numbers_in(dir: &Path) -> impl Iterator<Item = i32> + use<> {
     std::fs::read_dir(dir).into_iter().flatten().filter_map(move |entry| number(&entry.ok()?.file_name()))
 }
 
-fn is_file_of(connection: u32, dir: impl AsFd, path: &str) -> bool {
+fn is_file_of(connection: Connection, dir: impl AsFd, path: &str) -> bool {
     statx(dir, path, AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).is_ok_and(|it| {
-        (it.stx_dev_major, it.stx_dev_minor) == (0, connection)
+        Connection::of(&it) == connection
             && FileType::from_raw_mode(it.stx_mode.into()) == FileType::RegularFile
     })
 }
 
-fn map_copy(connection: u32, process: i32, fd: i32) -> Option<()> {
+fn map_copy(connection: Connection, process: i32, fd: i32) -> Option<()> {
     let process = pidfd_open(Pid::from_raw(process)?, PidfdFlags::empty()).ok()?;
     let copy = pidfd_getfd(process, fd, PidfdGetfdFlags::empty()).ok();
     // The number may have gone to another file meanwhile.

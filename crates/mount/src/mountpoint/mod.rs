@@ -6,9 +6,11 @@
 //! A dead mount keeps programs out of the bare directory, so it goes only when its successor comes. One that is in use
 //! when its node leaves goes only if the directory can be [sealed](crate::mountpoint::seal).
 
+mod connection;
 pub mod forced;
 pub mod seal;
 pub mod spare;
+mod table;
 
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -24,19 +26,18 @@ use rustix::mount::{fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsm
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
 
+pub use self::connection::Connection;
+pub use self::table::{Mount, MountTable};
 use crate::Options;
 use crate::mountpoint::seal::{seal, unseal};
 
 /// How long the kernel may take to free a file system that has been unmounted.
 const FREEING_MAX: std::time::Duration = std::time::Duration::from_secs(5);
 
-/// As the table of mounts has it.
-const OUR_TYPE: &str = " - fuse.allmend ";
-
 /// A directory with this node's connection mounted on it. Dropping it detaches the mount.
 pub struct Mountpoint {
     path: PathBuf,
-    connection: u32,
+    connection: Connection,
     /// The inode of its entry in `/sys/class/bdi`, if that can be seen.
     bdi: Option<u64>,
     /// The mount's id, which from Linux 6.8 is never used again.
@@ -53,7 +54,8 @@ impl Mountpoint {
         let place = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         // `realpath` can fail on a dead mount.
         let path = std::fs::read_link(format!("/proc/self/fd/{}", place.as_raw_fd()))?;
-        while is_dead(&path) && covers_another(&path)? {
+        // A crash in `replace_dead` leaves one on top of another.
+        while is_dead(&path) && covers(&path, Mount::is_ours)? {
             unmount(&path)?;
         }
         let replaces = is_dead(&path);
@@ -71,8 +73,8 @@ impl Mountpoint {
         self
     }
 
-    /// The number by which the kernel's control files know this mount.
-    pub fn connection(&self) -> u32 {
+    /// How the kernel knows this mount.
+    pub fn connection(&self) -> Connection {
         self.connection
     }
 
@@ -83,7 +85,7 @@ impl Mountpoint {
 
     /// Lets the kernel read further ahead than `INIT` can ask for. Only root may.
     pub fn set_readahead(&self, bytes: usize) -> io::Result<()> {
-        let file = format!("/sys/class/bdi/0:{}/read_ahead_kb", self.connection);
+        let file = format!("{}/read_ahead_kb", self.connection.bdi_path());
         std::fs::write(file, (bytes >> 10).to_string())
     }
 
@@ -121,11 +123,11 @@ impl Mountpoint {
         if !self.is_attached() || unmount_unless_busy(&self.path).is_ok() {
             return Ok(());
         }
-        if covered_by(&self.path)?.is_some() {
+        if covers(&self.path, |_| true)? {
             return Err(io::Error::other("it is the root of another mount"));
         }
         let bdi = self.bdi.ok_or_else(|| io::Error::other("/sys/class/bdi does not show it"))?;
-        let entry = std::ffi::CString::new(bdi_path(self.connection))?;
+        let entry = std::ffi::CString::new(self.connection.bdi_path())?;
         seal(&self.path, bdi, || rustix::fs::stat(&*entry).is_ok_and(|it| it.st_ino == bdi))?;
         unmount(&self.path)
     }
@@ -153,11 +155,7 @@ pub fn serves_others() -> bool {
 
 /// Whether a mount on `path` would also appear in other mount namespaces.
 pub fn propagates(path: &Path) -> io::Result<bool> {
-    let id = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_mnt_id;
-    let (table, start) = (std::fs::read("/proc/self/mountinfo")?, format!("{id} "));
-    Ok(String::from_utf8_lossy(&table)
-        .lines()
-        .any(|line| line.starts_with(&start) && line.contains(" shared:")))
+    Ok(MountTable::read()?.containing(path)?.is_some_and(Mount::is_shared))
 }
 
 /// Whether `path` is on a mount that has lost its process.
@@ -175,30 +173,17 @@ pub fn clear_dead(path: &Path) -> io::Result<()> {
     Ok(())
 }
 
-/// Whether the mount at `path` lies on another of ours, as after a crash in [`replace_dead`].
-fn covers_another(path: &Path) -> io::Result<bool> {
-    Ok(covered_by(path)?.is_some_and(|line| line.contains(OUR_TYPE)))
-}
-
-/// If our mount at `path` lies on the root of another, the line of that in the table of mounts.
-fn covered_by(path: &Path) -> io::Result<Option<String>> {
-    let top = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_mnt_id;
-    let table = std::fs::read("/proc/self/mountinfo")?;
-    let table = String::from_utf8_lossy(&table);
-    // A line begins with the mount's id, its parent's, its device, its root and its path.
-    let line_of = |id: &str| table.lines().find(|line| line.split(' ').next() == Some(id));
-    let Some(top) = line_of(&top.to_string()).filter(|line| line.contains(OUR_TYPE)) else { return Ok(None) };
-    let top: Vec<_> = top.split(' ').collect();
-    Ok(line_of(top[1]).filter(|parent| parent.split(' ').nth(4) == Some(top[4])).map(str::to_owned))
+/// Whether our mount at `path` lies on the root of another, which `is_such`.
+fn covers(path: &Path, is_such: fn(&Mount) -> bool) -> io::Result<bool> {
+    let table = MountTable::read()?;
+    let top = table.containing(path)?.filter(|top| top.is_ours());
+    Ok(top.and_then(|top| table.covered_by(top)).is_some_and(is_such))
 }
 
 /// Whether the dead mount at `path` is read-only. Its successor must not undo what an administrator has done.
 fn was_read_only(path: &Path) -> io::Result<bool> {
-    let id = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_mnt_id;
-    let (table, start) = (std::fs::read("/proc/self/mountinfo")?, format!("{id} "));
-    let is_read_only = String::from_utf8_lossy(&table).lines().any(|line| {
-        line.starts_with(&start) && line.split(' ').nth(5).is_some_and(|flags| flags.starts_with("ro"))
-    });
+    let table = MountTable::read()?;
+    let is_read_only = table.containing(path)?.is_some_and(|it| it.flags().any(|flag| flag == "ro"));
     if is_read_only {
         tracing::info!("{} stays read-only, as its last mount was", path.display());
     }
@@ -216,20 +201,15 @@ fn replace_dead(path: &Path, options: &Options) -> io::Result<OwnedFd> {
     mount(path, options)
 }
 
-fn bdi_of(connection: u32) -> Option<u64> {
-    Some(rustix::fs::stat(bdi_path(connection)).ok()?.st_ino)
+fn bdi_of(connection: Connection) -> Option<u64> {
+    Some(rustix::fs::stat(connection.bdi_path()).ok()?.st_ino)
 }
 
-/// It is there for as long as the kernel keeps the file system.
-fn bdi_path(connection: u32) -> String {
-    format!("/sys/class/bdi/0:{connection}")
-}
-
-/// The number of the connection that is mounted at `path`, and the id of that mount.
-fn mount_at(path: &Path) -> io::Result<(u32, u64)> {
+/// The connection that is mounted at `path`, and the id of that mount.
+fn mount_at(path: &Path) -> io::Result<(Connection, u64)> {
     let unique_id = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
     let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, unique_id)?;
-    Ok((found.stx_dev_minor, found.stx_mnt_id))
+    Ok((Connection::of(&found), found.stx_mnt_id))
 }
 
 fn mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {

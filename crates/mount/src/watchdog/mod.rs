@@ -39,6 +39,7 @@ use rustix::process::{Pid, WaitOptions};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::callers::procfs::block_until_run;
+use crate::mountpoint::Connection;
 use crate::watchdog::board::{Board, Notices, SharedMemory};
 use crate::watchdog::combing::comb;
 
@@ -70,7 +71,7 @@ pub struct Watchdog {
 
 impl Watchdog {
     /// Watches the calling thread, on behalf of the connection with this number and this `device`.
-    pub fn start(connection: u32, device: BorrowedFd<'_>, board: &Board) -> io::Result<Self> {
+    pub fn start(connection: Connection, device: BorrowedFd<'_>, board: &Board) -> io::Result<Self> {
         let abort = open_abort_file(connection)?;
         let parent = rustix::process::getpid().as_raw_nonzero().get();
         let (mut heard, ready) = io::pipe()?;
@@ -100,9 +101,9 @@ impl Drop for Watchdog {
     }
 }
 
-fn open_abort_file(connection: u32) -> io::Result<OwnedFd> {
+fn open_abort_file(connection: Connection) -> io::Result<OwnedFd> {
     let flags = OFlags::WRONLY | OFlags::CLOEXEC;
-    let path = format!("{connection}/abort");
+    let path = format!("{}/abort", connection.control_number());
     if let Ok(file) = rustix::fs::open(format!("/sys/fs/fuse/connections/{path}"), flags, Mode::empty()) {
         return Ok(file);
     }
