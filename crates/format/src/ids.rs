@@ -141,6 +141,10 @@ pub struct FileId {
 impl FileId {
     const BLOCK_BITS: u32 = 48;
 
+    /// Stands for the creator of a file that no node made. It is in every volume's root, so it cannot follow
+    /// [`SLOTS_MAX`](crate::SLOTS_MAX): a volume that has this slot must start it at generation 1.
+    const NO_CREATOR: NodeId = NodeId { slot: Slot(1024), generation: 0 };
+
     /// The id of a file made by `creator`, with its inode at `block`.
     pub fn new(block: BlockAddr, creator: NodeId, serial: u32) -> Self {
         Self {
@@ -152,7 +156,7 @@ impl FileId {
 
     /// The id of a file made while nothing was mounted: by `mkfs` or by `fsck`.
     pub fn offline(block: BlockAddr) -> Self {
-        Self::new(block, NodeId { slot: Slot(crate::SLOTS_MAX), generation: 0 }, 0)
+        Self::new(block, Self::NO_CREATOR, 0)
     }
 
     /// The inode's block. Its number is the file's inode number.
@@ -163,7 +167,8 @@ impl FileId {
     /// The node that made the file, if a node did.
     pub fn creator(self) -> Option<NodeId> {
         let slot = (self.slot_and_block.get() >> Self::BLOCK_BITS) as u16;
-        (slot < crate::SLOTS_MAX).then(|| NodeId { slot: Slot(slot), generation: self.generation.get() })
+        let node = NodeId { slot: Slot(slot), generation: self.generation.get() };
+        (slot < crate::SLOTS_MAX && node != Self::NO_CREATOR).then_some(node)
     }
 
     /// Tells apart the files of one creator.

@@ -86,7 +86,7 @@ impl Hole {
     }
 }
 
-/// A fact about a file.
+/// A fact about a file. `docs/format.md` lists the values that are reserved.
 #[derive(Clone, Copy, Debug)]
 pub enum Flag {
     /// Its bytes are chunks in the tree, not blocks. They cover exactly its size.
