@@ -3,7 +3,8 @@
 use std::process::ExitCode;
 
 use allmend_format::{BLOCK_BYTES, Superblock};
-use allmend_fs::{Config, Fs, read_superblock};
+use allmend_fs::{Config, Fs, VolumeError, read_superblock};
+use allmend_iscsi::Disk;
 use anyhow::{Context, Result};
 
 use crate::connect::DiskArgs;
@@ -33,16 +34,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
+/// Joins a volume that nobody has mounted, makes `change`, and leaves.
+pub async fn as_only_node(
+    disk: Disk,
+    change: impl AsyncFnOnce(&Fs) -> Result<(), VolumeError>,
+) -> Result<()> {
+    let fs =
+        Fs::mount(disk, Config::default()).await.context("no node has it mounted, and mounting it failed")?;
+    let changed = change(&fs).await;
+    Ok(changed.and(fs.unmount().await.map_err(Into::into))?)
+}
+
 impl Args {
     async fn grow(&self) -> Result<()> {
         let disk = self.disk.connect().await?;
         let before = read_superblock(&disk).await?;
         if !allmend_fs::order_growth(&disk, self.slots).await? {
-            let fs = Fs::mount(disk, Config::default())
-                .await
-                .context("no node has it mounted, and mounting it failed")?;
-            let grown = fs.grow(self.slots).await;
-            grown.and(fs.unmount().await.map_err(Into::into))?;
+            as_only_node(disk, async |fs| fs.grow(self.slots).await).await?;
         }
         let after = read_superblock(&self.disk.connect().await?).await?;
         let describe = |volume: &Superblock| {

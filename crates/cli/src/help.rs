@@ -4,7 +4,7 @@ use clap::Command;
 
 const GROUPS: [(&str, &[&str]); 4] = [
     ("To try it", &["up"]),
-    ("To run a volume", &["mkfs", "mount", "status", "top", "grow"]),
+    ("To run a volume", &["mkfs", "mount", "status", "top", "grow", "features"]),
     ("When something is wrong", &["fence", "fsck", "inspect"]),
     ("To test and package it", &["disk", "bench", "measure", "torture", "manual"]),
 ];
@@ -15,7 +15,7 @@ pub fn grouped(command: Command) -> Command {
     for (title, names) in GROUPS {
         list += &format!("{heading}{title}:{heading:#}\n");
         for member in names.iter().filter_map(|name| command.find_subcommand(name)) {
-            list += &format!("  {:9}{}\n", member.get_name(), member.get_about().unwrap_or_default());
+            list += &format!("  {:12}{}\n", member.get_name(), member.get_about().unwrap_or_default());
         }
         list += "\n";
     }

@@ -3,6 +3,7 @@
 mod bench;
 mod connect;
 mod disk;
+mod features;
 mod fence;
 mod fsck;
 mod grow;
@@ -47,6 +48,7 @@ struct Cli {
 enum Command {
     Bench(bench::Args),
     Disk(disk::Args),
+    Features(features::Args),
     Fence(fence::Args),
     Fsck(fsck::Args),
     Grow(grow::Args),
@@ -66,6 +68,7 @@ impl Command {
         match self {
             Command::Bench(args) => bench::run(args),
             Command::Disk(args) => disk::run(args),
+            Command::Features(args) => features::run(args),
             Command::Fence(args) => fence::run(args),
             Command::Fsck(args) => fsck::run(args),
             Command::Grow(args) => grow::run(args),

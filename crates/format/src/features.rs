@@ -4,7 +4,13 @@
 //! it can still do safely. Such a program also keeps the spare bytes of the superblock and of each inode as
 //! it finds them. A flag is never cleared, and may be set only while no member is ignorant of it.
 //!
+//! A [`Feature`] can be turned on while the volume is mounted, and so has two flags. The first *announces* it, which
+//! keeps ignorant programs out. The second makes it *active*, and is set once every member has read the first.
+//!
 //! The mark of an unfinished repair comes and goes. It is kept here because every release heeds it here.
+
+use std::fmt;
+use std::str::FromStr;
 
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
@@ -19,6 +25,71 @@ pub(crate) const MOVED_SECTORS: U64 = U64::new(1);
 
 /// Among the incompatible features: the superblock has a stand-in (see `moved`).
 pub(crate) const MOVED_SUPERBLOCK: U64 = U64::new(2);
+
+/// An addition that `allmend features enable` can give to an existing volume. A new volume has them all.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Feature {
+    /// A node states on the disk how long its lease and its kernel's pages may outlast it.
+    StatedLeases,
+    /// A node marks its control sector while it waits out the writes of a lost path.
+    DrainMarks,
+}
+
+/// What there is to know of a [`Feature`].
+pub struct About {
+    /// What commands call it.
+    pub name: &'static str,
+    /// What an administrator gains by it.
+    pub gain: &'static str,
+    /// The first version of the protocol whose speakers know it.
+    pub protocol: u16,
+    /// The incompatible flag that announces it, and the compatible flag that makes it active.
+    /// `docs/format.md` lists those that are reserved.
+    bit: u32,
+}
+
+impl Feature {
+    /// Those that this program knows.
+    pub const ALL: &[Self] = &[Self::StatedLeases, Self::DrainMarks];
+
+    /// Its name, its gain and its numbers.
+    pub const fn about(self) -> About {
+        let (name, bit, protocol, gain) = match self {
+            Self::StatedLeases => (
+                "stated-leases",
+                7,
+                9,
+                "mappings stay true on a slow disk, and on a node that dies with many",
+            ),
+            Self::DrainMarks => {
+                ("drain-marks", 8, 9, "no write that a lost controller holds can land after its node's fence")
+            }
+        };
+        About { name, gain, protocol, bit }
+    }
+
+    const fn mask(self) -> u64 {
+        1 << self.about().bit
+    }
+}
+
+impl fmt::Display for Feature {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.pad(self.about().name)
+    }
+}
+
+impl FromStr for Feature {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let wanted = text.trim().to_lowercase().replace(['_', ' '], "-");
+        Self::ALL.iter().copied().find(|feature| feature.about().name == wanted).ok_or_else(|| {
+            let names = Vec::from_iter(Self::ALL.iter().map(|feature| feature.about().name));
+            format!("this release has no such feature; it has {}", names.join(", "))
+        })
+    }
+}
 
 /// The additions to the format that a volume uses.
 #[derive(
@@ -37,10 +108,41 @@ pub struct Features {
 impl Features {
     /// Those that this program knows.
     pub const KNOWN: Self = Self {
-        compatible: U64::ZERO,
-        read_only: U64::ZERO,
-        incompatible: U64::new(MOVED_SECTORS.get() | MOVED_SUPERBLOCK.get()),
+        incompatible: U64::new(
+            Self::OF_NEW_VOLUMES.incompatible.get() | MOVED_SECTORS.get() | MOVED_SUPERBLOCK.get(),
+        ),
+        ..Self::OF_NEW_VOLUMES
     };
+
+    /// Every [`Feature`], active.
+    pub const OF_NEW_VOLUMES: Self = {
+        let (mut all, mut rest) = (0, Feature::ALL);
+        while let [feature, others @ ..] = rest {
+            (all, rest) = (all | feature.mask(), others);
+        }
+        Self { compatible: U64::new(all), read_only: U64::ZERO, incompatible: U64::new(all) }
+    };
+
+    /// Whether a node must do its own part of `feature`. Others may not have begun to do theirs.
+    pub fn is_announced(self, feature: Feature) -> bool {
+        self.incompatible.get() & feature.mask() != 0
+    }
+
+    /// Whether every member does its part of `feature`, so that it can be relied on.
+    pub fn is_active(self, feature: Feature) -> bool {
+        self.is_announced(feature) && self.compatible.get() & feature.mask() != 0
+    }
+
+    /// The first step of turning `feature` on.
+    pub fn announce(&mut self, feature: Feature) {
+        self.incompatible |= U64::new(feature.mask());
+    }
+
+    /// The second step, once every member has seen the first.
+    pub fn activate(&mut self, feature: Feature) {
+        assert!(self.is_announced(feature));
+        self.compatible |= U64::new(feature.mask());
+    }
 
     /// Fails unless this program can make sense of a volume that has these features.
     pub fn check_readable(self) -> Result<(), SuperblockError> {
@@ -84,6 +186,19 @@ impl Features {
             compatible: self.compatible & !other.compatible,
             read_only: self.read_only & !other.read_only,
             incompatible: self.incompatible & !other.incompatible,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_feature_has_flags_and_a_name_of_its_own() {
+        assert_eq!(Features::KNOWN.incompatible.get().count_ones() as usize, Feature::ALL.len() + 2);
+        for feature in Feature::ALL {
+            assert_eq!(feature.to_string().to_uppercase().replace('-', "_").parse(), Ok(*feature));
         }
     }
 }

@@ -28,7 +28,7 @@ mod superblock;
 pub mod view;
 
 pub use block::{Block, BlockKind, Damage};
-pub use features::Features;
+pub use features::{Feature, Features};
 pub use growth::GrowthError;
 pub use ids::{BlockAddr, Extent, FileId, GroupId, NodeId, Owner, Slot, VolumeId};
 pub use plan::{Plan, PlanError};

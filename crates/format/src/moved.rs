@@ -82,7 +82,7 @@ mod tests {
     #[test]
     fn a_new_volume_has_no_feature_that_would_shut_out_an_earlier_release() {
         let superblock = Superblock::plan(1 << 30, Plan::default(), || 1).unwrap();
-        assert_eq!(superblock.features, crate::Features::default());
+        assert_eq!(superblock.features, crate::Features::OF_NEW_VOLUMES);
     }
 
     #[test]

@@ -57,7 +57,7 @@ impl Superblock {
             secret: std::array::from_fn(|_| random() as u8),
             name_key: std::array::from_fn(|_| random() as u8),
             seal_key: SealKey(std::array::from_fn(|_| random() as u8)),
-            features: Features::default(),
+            features: Features::OF_NEW_VOLUMES,
             blocks: disk_bytes / BLOCK_BYTES as u64,
             slots,
             journal_blocks,

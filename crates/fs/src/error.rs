@@ -152,8 +152,10 @@ pub enum VolumeError {
     Overtaken,
     #[error("the disk is smaller than the volume on it; check that the URL names the right one")]
     Truncated,
-    #[error("the growth did not finish: {0}; nothing is harmed, and `allmend grow` can be run again")]
+    #[error("the change did not finish: {0}; nothing is harmed, and the command can be run again")]
     Unfinished(String),
+    #[error("an older release is running on {}; upgrade or unmount it there, and run this again", .0.join(", "))]
+    Outdated(Vec<String>),
     #[error(
         "the volume is mounted by {0}, and no node answers; run this on a machine that can reach the nodes"
     )]

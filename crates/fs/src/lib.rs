@@ -12,6 +12,7 @@
 //! it was fixed, so no recall comes between. One that had to wait after that carries no validity.
 
 mod acl;
+mod admin;
 mod advisory;
 mod attr;
 mod blocked;
@@ -19,7 +20,6 @@ mod chown_notice;
 mod data;
 mod error;
 mod geometry;
-mod grow;
 mod handoff;
 mod inode;
 mod interrupt;
@@ -52,13 +52,13 @@ use hashlink::LruCache;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 
 pub use acl::acl_of_mode;
+pub use admin::{order_features, order_growth};
 pub use advisory::{Claim, LOCKS_PER_USER_MAX, Locker};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
 pub use data::{Growth, Handle};
 pub use error::{Error, Lack, Result, VolumeError};
-pub use grow::order_growth;
 pub use interrupt::Interrupt;
 pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;

@@ -92,6 +92,7 @@ impl Fs {
             cluster.stop(&error);
             return Err(error.into());
         }
+        cluster.learn_features(superblock.features).await;
         let disk = RemappedDisk::of_member(&disk, &superblock, &cluster);
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
@@ -167,7 +168,9 @@ impl Fs {
 
     /// Reads this slot's ledger, and starts to answer other nodes and to work in the background.
     async fn start(self: &Rc<Self>, unmapping: Unmapping) -> Result<()> {
+        self.follow_superblock();
         self.serve_growth();
+        self.serve_features();
         self.serve_totals();
         self.serve_directories();
         self.serve_advisory_locks();

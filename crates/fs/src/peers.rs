@@ -93,6 +93,8 @@ pub const GROWN: Channel = Channel(40);
 
 /// From a visitor: grow the volume.
 pub const GROW: Channel = Channel(41);
+/// From `allmend features enable`.
+pub const ENABLE: Channel = Channel(100);
 
 /// This is your share of the space that was called in.
 pub const RATION: Channel = Channel(42);

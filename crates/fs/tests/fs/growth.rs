@@ -45,7 +45,7 @@ fn on_enlarged_disk(case: impl std::fmt::Debug, test: impl AsyncFn(&Rig)) {
 }
 
 /// Has `fault` strike whoever passes `step` after `passes` others have. The future gives that host.
-fn strike_at((step, passes): (&'static str, u32), fault: Fault) -> impl Future<Output = Host> {
+pub fn strike_at((step, passes): (&'static str, u32), fault: Fault) -> impl Future<Output = Host> {
     let (left, (struck, victim)) = (Cell::new(passes), tokio::sync::oneshot::channel());
     let struck = RefCell::new(Some(struck));
     sim::on_failpoint(move |host, name| {
@@ -62,7 +62,7 @@ fn start_growing(rig: &Rig, node: &Node) -> env::Task<bool> {
     node.run(async |fs| fs.grow(Some(SLOTS)).await.is_ok())
 }
 
-fn superblock(rig: &Rig) -> Superblock {
+pub fn superblock(rig: &Rig) -> Superblock {
     Superblock::decode(&rig.disk.peek(0, SECTOR_BYTES)).unwrap()
 }
 
@@ -125,7 +125,7 @@ async fn two_nodes_with_files(rig: &Rig) -> ([Node; 2], Frames) {
     (nodes, frames)
 }
 
-fn victim_and_survivor(nodes: &[Node; 2], victim: Host) -> (&Node, &Node) {
+pub fn victim_and_survivor(nodes: &[Node; 2], victim: Host) -> (&Node, &Node) {
     if nodes[0].host == victim { (&nodes[0], &nodes[1]) } else { (&nodes[1], &nodes[0]) }
 }
 

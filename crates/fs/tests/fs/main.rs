@@ -5,6 +5,7 @@ mod age;
 mod bad_sectors;
 mod contents;
 mod famine;
+mod features;
 mod forgery;
 mod formatting;
 mod full_volume;

@@ -14,7 +14,7 @@ use crate::rig::{MIB, Rig, connect, mkdir, on_volume, on_volume_with_slots, put}
 
 const UNKNOWN: u64 = 1 << 63;
 
-fn set_features(rig: &Rig, features: Features) {
+pub fn set_features(rig: &Rig, features: Features) {
     let mut superblock = Superblock::decode(&rig.disk.peek(0, BLOCK_BYTES)).unwrap();
     superblock.features = features;
     [0, superblock.copy_addr().offset()].into_iter().for_each(|at| rig.disk.poke(at, &superblock.encode()));

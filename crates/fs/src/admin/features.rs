@@ -1,0 +1,96 @@
+//! Turning features on while the volume is mounted.
+//!
+//! 1. It is refused unless every tenant that could still write knows them.
+//! 2. They are announced, and every member reads that or is fenced. Later joiners see it by themselves. An older node
+//!    that has slipped in since the first step answers with an error, which ends the attempt.
+//! 3. They are made active.
+//!
+//! So whoever finds a feature active knows that every member does its part. A crash leaves at worst an announcement,
+//! on which nobody relies.
+
+use allmend_cluster::{SlotState, SlotStatus, Timing};
+use allmend_device::Disk;
+use allmend_env::{failpoint, sleep};
+use allmend_format::{Feature, Superblock};
+
+use super::orders::Agent;
+use crate::peers::ENABLE;
+use crate::{Fs, VolumeError, read_superblock};
+
+/// How often to look whether an older node that seems dead has been fenced. The looks are at least a lease apart.
+const LOOKS_MAX: u32 = 30;
+
+impl Fs {
+    /// Gives the volume `features`. Releases that do not know them can no longer use it.
+    pub async fn enable_features(&self, features: &[Feature]) -> Result<(), VolumeError> {
+        self.change_superblock(async {
+            self.check_all_know(features).await?;
+            let mut next = Superblock::clone(&self.superblock);
+            failpoint("fs.features.before_announcing").await;
+            features.iter().for_each(|feature| next.features.announce(*feature));
+            let announced = self.publish(&next).await;
+            // This names a node that has slipped in, and outwaits one that has died before it could enter the view.
+            self.check_all_know(features).await.and(announced)?;
+            failpoint("fs.features.before_activating").await;
+            features.iter().for_each(|feature| next.features.activate(*feature));
+            self.publish(&next).await
+        })
+        .await?;
+        features.iter().for_each(|feature| tracing::info!("the volume has the feature {feature}"));
+        Ok(())
+    }
+
+    /// Fails if a tenant that is not fenced is too old for `features`. If it seems dead, its fence is waited for.
+    async fn check_all_know(&self, features: &[Feature]) -> Result<(), VolumeError> {
+        let mut looks = 0;
+        loop {
+            let slots = outdated(self.disk.raw(), &self.superblock, features).await?;
+            looks += 1;
+            if slots.is_empty() {
+                return Ok(());
+            } else if looks == LOOKS_MAX || slots.iter().any(|slot| slot.state == SlotState::Active) {
+                return Err(refusal(&slots));
+            }
+            sleep(Timing::LEASE).await;
+        }
+    }
+
+    /// Turns features on when `allmend features enable` asks. They travel by name, which no release changes.
+    pub(crate) fn serve_features(&self) {
+        self.serve_orders(ENABLE, async |fs, names: Vec<String>| {
+            let features: Result<Vec<_>, _> = names.iter().map(|name| name.parse()).collect();
+            fs.enable_features(&features.map_err(VolumeError::Unfinished)?).await
+        });
+    }
+}
+
+/// Has a mounted node turn `features` on. False if no node lives, and only then may the caller mount the volume to do it.
+pub async fn order_features(disk: &Disk, features: &[Feature]) -> Result<bool, VolumeError> {
+    let Some(agent) = Agent::find(disk).await? else { return Ok(false) };
+    if is_outdated(&agent.slot, features) {
+        let slots = outdated(disk, &read_superblock(disk).await?, features).await?;
+        return Err(refusal(if slots.is_empty() { std::slice::from_ref(&agent.slot) } else { &slots }));
+    }
+    agent.order(ENABLE, &Vec::from_iter(features.iter().map(Feature::to_string))).await.map(|()| true)
+}
+
+async fn outdated(
+    disk: &Disk,
+    superblock: &Superblock,
+    features: &[Feature],
+) -> Result<Vec<SlotStatus>, VolumeError> {
+    let mut slots = allmend_cluster::status(disk, superblock).await?.slots;
+    slots.retain(|slot| is_outdated(slot, features));
+    Ok(slots)
+}
+
+/// Whether the slot has a tenant that may still write, and does not know one of `features`.
+fn is_outdated(slot: &SlotStatus, features: &[Feature]) -> bool {
+    let needed = features.iter().map(|feature| feature.about().protocol).max().unwrap_or(0);
+    slot.protocols.is_some_and(|spoken| spoken.newest < needed)
+        && !matches!(slot.state, SlotState::Fenced | SlotState::Recovering)
+}
+
+fn refusal(slots: &[SlotStatus]) -> VolumeError {
+    VolumeError::Outdated(slots.iter().map(|slot| format!("node {} ({})", slot.node(), slot.name)).collect())
+}

@@ -1,0 +1,65 @@
+//! Changing the superblock of a mounted volume: one node at a time, and every member hears of each change.
+//!
+//! A node that joins reads the superblock after it has entered the view, so it either is among those told or sees
+//! the change by itself. If the changing node seems dead, its lock is withheld until it has been fenced.
+
+use allmend_env::failpoint;
+use allmend_format::Superblock;
+use allmend_locks::Mode;
+use futures::future::join_all;
+
+use crate::mkfs::write_superblock;
+use crate::peers::{GROWN, encode};
+use crate::{Error, Fs, Lock, VolumeError};
+
+impl Fs {
+    /// Runs `change` with the newest superblock, under the lock that keeps other changes of it out.
+    pub(super) async fn change_superblock(
+        &self,
+        change: impl Future<Output = Result<(), VolumeError>>,
+    ) -> Result<(), VolumeError> {
+        let _turn = self.background_turn().ok_or(Error::Stopped)?;
+        let alone = async {
+            let _guard = self.locks.lock(Lock::Growth.key(), Mode::Exclusive).await.map_err(Error::from)?;
+            self.learn_superblock().await?;
+            change.await
+        };
+        tokio::select! {
+            biased;
+            changed = alone => changed,
+            _ = self.cluster.stopped() => Err(Error::Stopped.into()),
+        }
+    }
+
+    /// Writes `superblock`, and returns once every member has read it or has been fenced.
+    pub(super) async fn publish(&self, superblock: &Superblock) -> Result<(), VolumeError> {
+        write_superblock(self.disk.raw(), superblock).await?;
+        failpoint("fs.grow.before_telling").await;
+        self.cluster.refresh_view(self.cluster.read_view_number().await?).await;
+        let view = self.cluster.view();
+        let told = view.members.iter().map(async |member| {
+            let Ok(answer) = self.cluster.call(member.node, GROWN, encode(&())).await else { return Ok(()) };
+            let read: Result<(), &str> = postcard::from_bytes(&answer).unwrap_or(Err("it is unmounting"));
+            read.map_err(|why| VolumeError::Unfinished(format!("node {} cannot follow: {why}", member.node)))
+        });
+        join_all(told).await.into_iter().collect()
+    }
+
+    /// Reads the superblock again whenever a member has changed it.
+    pub(crate) fn follow_superblock(&self) {
+        self.serve(GROWN, async |fs, _, (): ()| {
+            failpoint("fs.grow.before_learning").await;
+            match fs.learn_superblock().await {
+                // The publisher will hear that this node has gone.
+                Err(VolumeError::Disk(allmend_device::Error::Fenced)) => fs.fall_silent().await,
+                read => read.map_err(|error| error.to_string()),
+            }
+        });
+    }
+
+    async fn learn_superblock(&self) -> Result<(), VolumeError> {
+        self.superblock.refresh(self.disk.raw()).await?;
+        self.cluster.learn_features(self.superblock.features).await;
+        Ok(())
+    }
+}

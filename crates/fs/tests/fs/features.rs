@@ -1,0 +1,114 @@
+//! Turning features on: whoever dies or joins at whichever step, no node relies on one that a member has not seen.
+
+use std::time::Duration;
+
+use allmend_env::sim::Fault;
+use allmend_env::{Task, sleep};
+use allmend_format::{Feature, Features};
+use allmend_fs::{Config, VolumeError};
+
+use crate::growth::{strike_at, superblock, victim_and_survivor};
+use crate::rig::*;
+use crate::upgrades::set_features;
+
+const FEATURE: Feature = Feature::DrainMarks;
+
+/// Each with how often it has been passed before, when two nodes are mounted.
+const STEPS: [(&str, u32); 10] = [
+    ("fs.features.before_announcing", 0),
+    ("fs.superblock.after_copy", 0),
+    ("fs.grow.before_telling", 0),
+    ("fs.grow.before_learning", 0),
+    ("fs.grow.before_learning", 1),
+    ("fs.features.before_activating", 0),
+    ("fs.superblock.after_copy", 1),
+    ("fs.grow.before_telling", 1),
+    ("fs.grow.before_learning", 2),
+    ("fs.grow.before_learning", 3),
+];
+
+fn on_volume_without_features(test: impl AsyncFnOnce(&Rig)) {
+    on_volume(256 * MIB, async |rig| {
+        set_features(rig, Features::default());
+        test(rig).await;
+    });
+}
+
+fn enable(node: &Node) -> Task<Result<(), VolumeError>> {
+    node.run(async |fs| fs.enable_features(Feature::ALL).await)
+}
+
+async fn mount_older(rig: &Rig) -> Node {
+    let mut config = Config::default();
+    config.cluster.name = "elder".into();
+    config.cluster.protocols.newest = FEATURE.about().protocol - 1;
+    rig.mount_with(config).await
+}
+
+#[test]
+fn a_survivor_finishes_whoever_dies_at_whichever_step() {
+    for (step, fault) in STEPS.into_iter().flat_map(|step| [(step, Fault::Kill), (step, Fault::PowerOff)]) {
+        on_volume_without_features(async |rig| {
+            let nodes = [rig.mount().await, rig.mount().await];
+            let file = nodes[0].run(async |fs| put(fs, fs.root(), "frame", b"pixels").await.unwrap()).await;
+            let victim = strike_at(step, fault);
+            enable(&nodes[0]);
+            let (victim, survivor) = victim_and_survivor(&nodes, victim.await);
+            rig.kill(victim);
+            enable(survivor).await.unwrap();
+            assert_eq!(superblock(rig).features, Features::OF_NEW_VOLUMES, "{step:?}");
+            for node in [survivor, &rig.mount().await] {
+                assert!(node.fs().cluster().has_feature(FEATURE));
+                assert_eq!(node.run(async move |fs| contents(fs, file).await).await, b"pixels");
+            }
+        });
+    }
+}
+
+#[test]
+fn no_node_relies_on_a_feature_before_a_slow_member_or_a_newcomer_has_seen_it() {
+    for step in STEPS {
+        on_volume_without_features(async |rig| {
+            let mut nodes = vec![rig.mount().await, rig.mount().await];
+            let delayed = strike_at(step, Fault::Delay(Duration::from_secs(2)));
+            let enabled = enable(&nodes[0]);
+            delayed.await;
+            nodes.push(rig.mount().await);
+            let known = || nodes.iter().map(|node| node.fs().cluster().features());
+            for _ in 0..3000 {
+                let is_active = superblock(rig).features.is_active(FEATURE);
+                assert!(!is_active || known().all(|it| it.is_announced(FEATURE)), "{step:?}");
+                sleep(Duration::from_millis(1)).await;
+            }
+            enabled.await.unwrap();
+            assert!(known().all(|it| it.is_active(FEATURE)), "{step:?}");
+        });
+    }
+}
+
+#[test]
+fn an_older_node_is_named_while_it_lives_and_outwaited_once_it_is_dead() {
+    on_volume_without_features(async |rig| {
+        let (node, older) = (rig.mount().await, mount_older(rig).await);
+        assert!(enable(&node).await.unwrap_err().to_string().contains("(elder)"));
+        assert_eq!(superblock(rig).features, Features::default());
+        rig.kill(&older);
+        enable(&node).await.unwrap();
+        assert!(superblock(rig).features.is_active(FEATURE));
+    });
+}
+
+#[test]
+fn an_older_node_that_slips_in_keeps_a_feature_from_becoming_active() {
+    on_volume_without_features(async |rig| {
+        let node = rig.mount().await;
+        let checked = strike_at(STEPS[0], Fault::Delay(Duration::from_secs(2)));
+        let enabled = enable(&node);
+        checked.await;
+        let older = mount_older(rig).await;
+        assert!(enabled.await.unwrap_err().to_string().contains("(elder)"));
+        assert!(!superblock(rig).features.is_active(FEATURE));
+        rig.unmount(&older).await;
+        enable(&node).await.unwrap();
+    });
+}
