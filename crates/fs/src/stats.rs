@@ -14,6 +14,7 @@ pub(crate) struct Counters {
     /// What this node has told a thin disk that it may have back.
     pub unmapped_bytes: Cell<u64>,
     /// Times that the groups had too little for the calls here, and rounds of calling in that this node led.
+    #[serde(rename = "call_ins")]
     pub reclaims: Cell<u64>,
     pub call_in_rounds: Cell<u64>,
     /// Times that this node became a directory's owner, and what it did for others as one.

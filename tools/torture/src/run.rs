@@ -95,8 +95,8 @@ fn torture(rig: &mut Rig) -> Result<()> {
     rig.revive()?;
     let first = rig.mounts().remove(0);
     fs::create_dir(first.root()).context("cannot make a directory on a new volume")?;
-    let new = rig.pending_request(&first, Client::space)?.context("cannot ask a new volume for its size")?;
-    rig.pending_request(&first, Client::populate)?.context("cannot make the shared files")?;
+    let new = rig.errand(&first, Client::space)?.context("cannot ask a new volume for its size")?;
+    rig.errand(&first, Client::populate)?.context("cannot make the shared files")?;
     ensure!(share_out(rig, Client::populate_extras)?, "cannot make the deep paths or the library");
 
     let start = rig.clock.now();
@@ -122,17 +122,16 @@ fn torture(rig: &mut Rig) -> Result<()> {
     let last = rig.mounts().remove(0);
     audit(rig)?;
     share_out(rig, Client::empty_extras)?;
-    rig.pending_request(&last, |client| client.empty("."))?;
-    let grown_bytes = rig
-        .pending_request(&last, Client::space)?
-        .map_or(0, |now| now.total_bytes.saturating_sub(new.total_bytes));
+    rig.errand(&last, |client| client.empty("."))?;
+    let grown_bytes =
+        rig.errand(&last, Client::space)?.map_or(0, |now| now.total_bytes.saturating_sub(new.total_bytes));
     await_space(rig, &last, new.free_bytes + grown_bytes)?;
     unmount_and_fsck(rig)
 }
 
 /// Reads everything back. An audit that ends early fails the run, even if it recorded no reason.
 fn audit(rig: &mut Rig) -> Result<()> {
-    let read_shared = rig.pending_request(&rig.mounts()[0], Client::audit)?.is_some();
+    let read_shared = rig.errand(&rig.mounts()[0], Client::audit)?.is_some();
     let read_extras = share_out(rig, Client::audit_extras)?;
     rig.remark(Promise::NoError, read_shared && read_extras, |_| "not everything was read back".into());
     Ok(())
@@ -141,20 +140,17 @@ fn audit(rig: &mut Rig) -> Result<()> {
 /// Has several clients, spread over the mounts, each do a share of `work`. Returns whether all succeeded.
 fn share_out(rig: &mut Rig, work: fn(&mut Client, Share) -> Step) -> Result<bool> {
     let mounts = rig.mounts();
-    let start = |(index, mount)| {
-        rig.load.pending_request(mount, move |client| work(client, Share { index, clients: SHARES }))
-    };
-    let mut pending_requests: Vec<_> = mounts.iter().cycle().take(SHARES).enumerate().map(start).collect();
-    rig.wait(Duration::MAX, |_| {
-        pending_requests.iter_mut().all(|pending_request| pending_request.is_done())
-    })?;
-    Ok(pending_requests.into_iter().all(|pending_request| pending_request.result().is_some()))
+    let start =
+        |(index, mount)| rig.load.errand(mount, move |client| work(client, Share { index, clients: SHARES }));
+    let mut errands: Vec<_> = mounts.iter().cycle().take(SHARES).enumerate().map(start).collect();
+    rig.wait(Duration::MAX, |_| errands.iter_mut().all(|errand| errand.is_done()))?;
+    Ok(errands.into_iter().all(|errand| errand.result().is_some()))
 }
 
 /// Checks that the emptied volume comes to have about as much free as it had when new.
 fn await_space(rig: &mut Rig, mount: &Mount, new_bytes: u64) -> Result<()> {
     let enough = new_bytes.saturating_sub(RESIDUE_BYTES * rig.options.slots());
-    let free = rig.pending_request(mount, move |client| {
+    let free = rig.errand(mount, move |client| {
         let mut free = Ok(0);
         until(PATIENCE, || {
             free = client.space().map(|space| space.free_bytes);

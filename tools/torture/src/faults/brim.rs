@@ -13,7 +13,7 @@ use rustix::io::Errno;
 
 use super::Nemesis;
 use crate::history::Chore;
-use crate::load::{Client, Mount, PendingRequest, Space, Step};
+use crate::load::{Client, Errand, Mount, Space, Step};
 use crate::promise::Promise;
 use crate::rig::{PATIENCE, Rig};
 use crate::timeline::Condition;
@@ -33,7 +33,7 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 /// A client that allocates space for a file with no name, up to a limit, and holds it until it is dropped.
 struct Claim {
     state: Arc<ClaimState>,
-    pending_request: PendingRequest<()>,
+    errand: Errand<()>,
 }
 
 #[derive(Default)]
@@ -50,9 +50,8 @@ impl Claim {
     fn stake(rig: &Rig, mount: &Mount, bite_bytes: u64, limit_bytes: u64) -> Self {
         let state = Arc::<ClaimState>::default();
         let shared = state.clone();
-        let pending_request =
-            rig.load.pending_request(mount, move |client| shared.stake(client, bite_bytes, limit_bytes));
-        Self { state, pending_request }
+        let errand = rig.load.errand(mount, move |client| shared.stake(client, bite_bytes, limit_bytes));
+        Self { state, errand }
     }
 }
 
@@ -109,7 +108,7 @@ impl Drop for Claim {
 
 /// Waits until each claim has raised `flag`, or has ended.
 fn await_all(rig: &mut Rig, claims: &mut [Claim], flag: fn(&ClaimState) -> &AtomicBool) -> Result<()> {
-    let is_there = |claim: &mut Claim| flag(&claim.state).load(SeqCst) || claim.pending_request.is_done();
+    let is_there = |claim: &mut Claim| flag(&claim.state).load(SeqCst) || claim.errand.is_done();
     rig.wait(Duration::MAX, |_| claims.iter_mut().all(is_there)).map(drop)
 }
 
@@ -128,7 +127,7 @@ impl Nemesis<'_> {
     pub(super) fn brim(&mut self) -> Result<()> {
         let (victims, (doomed, survivors)) = (self.victims(2), self.mounts.split_at(2));
         self.announce("allocate the whole volume, and kill", &victims);
-        let Some(Space { total_bytes, .. }) = self.rig.pending_request(&survivors[0], Client::space)? else {
+        let Some(Space { total_bytes, .. }) = self.rig.errand(&survivors[0], Client::space)? else {
             return Ok(());
         };
         let stake = |rig: &Rig, mounts: &[Mount], limit_bytes| -> Vec<_> {
@@ -144,7 +143,7 @@ impl Nemesis<'_> {
 
         self.rig.during(Condition::Full, |rig| {
             exhaust(rig, &mut ballast)?;
-            if let Some(Space { free_bytes, .. }) = rig.pending_request(&survivors[0], Client::space)? {
+            if let Some(Space { free_bytes, .. }) = rig.errand(&survivors[0], Client::space)? {
                 rig.remark(Promise::HonestEnospc, free_bytes <= total_bytes / UNUSABLE_SHARE, |_| {
                     format!("every node was refused, with {free_bytes} of {total_bytes} bytes free")
                 });
@@ -163,7 +162,7 @@ impl Nemesis<'_> {
             rig.await_exits(&victims, Promise::NoHang)?;
 
             ballast.iter().for_each(|claim| claim.state.released.store(true, SeqCst));
-            rig.wait(Duration::MAX, |_| ballast.iter_mut().all(|claim| claim.pending_request.is_done()))?;
+            rig.wait(Duration::MAX, |_| ballast.iter_mut().all(|claim| claim.errand.is_done()))?;
             // The kernel tells the file system of a last close a moment after it has returned.
             rig.idle(Duration::from_secs(1))
         })

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Result;
 
 use super::Nemesis;
-use crate::load::{Client, Mount, PendingRequest, Space, Step};
+use crate::load::{Client, Errand, Mount, Space, Step};
 use crate::promise::Promise;
 use crate::rig::{PATIENCE, Rig};
 use crate::timeline::Condition;
@@ -23,7 +23,7 @@ const UNUSABLE_SHARE: u64 = 50;
 /// A client that writes to a file with no name as much as it is told to, and holds it until it is dropped.
 struct Hoard {
     state: Arc<HoardState>,
-    pending_request: PendingRequest<()>,
+    errand: Errand<()>,
 }
 
 #[derive(Default)]
@@ -40,16 +40,11 @@ impl Hoard {
     fn gather(rig: &Rig, mount: &Mount, limit_bytes: u64) -> Self {
         let state = Arc::new(HoardState { least_free_bytes: u64::MAX.into(), ..HoardState::default() });
         let shared = state.clone();
-        Self {
-            state,
-            pending_request: rig
-                .load
-                .pending_request(mount, move |client| shared.gather(client, limit_bytes)),
-        }
+        Self { state, errand: rig.load.errand(mount, move |client| shared.gather(client, limit_bytes)) }
     }
 
     fn has_tried(&mut self) -> bool {
-        self.state.rounds.load(SeqCst) > 0 || self.pending_request.is_done()
+        self.state.rounds.load(SeqCst) > 0 || self.errand.is_done()
     }
 
     fn held_bytes(&self) -> u64 {
@@ -81,7 +76,7 @@ impl Nemesis<'_> {
     pub(super) fn full(&mut self) -> Result<()> {
         let (victims, survivor) = (self.victims(2), self.mounts[self.mounts.len() - 1].clone());
         self.announce("fill the volume, and kill", &victims);
-        let Some(Space { total_bytes, .. }) = self.rig.pending_request(&survivor, Client::space)? else {
+        let Some(Space { total_bytes, .. }) = self.rig.errand(&survivor, Client::space)? else {
             return Ok(());
         };
         let mut orphans =
@@ -110,7 +105,7 @@ impl Nemesis<'_> {
             rig.await_exits(&victims, Promise::NoHang)?;
 
             ballast.state.released.store(true, SeqCst);
-            rig.wait(Duration::MAX, |_| ballast.pending_request.is_done())?;
+            rig.wait(Duration::MAX, |_| ballast.errand.is_done())?;
             // The kernel tells the file system of a last close a moment after it has returned.
             rig.idle(Duration::from_secs(1))
         })

@@ -19,7 +19,7 @@ impl Nemesis<'_> {
         if self.rig.timeline.faults.iter().filter(|(_, name)| name == "grow").count() > GROWTHS_LIMIT {
             return Ok(());
         }
-        let Some(before) = self.rig.pending_request(&self.mounts[0], Client::space)? else { return Ok(()) };
+        let Some(before) = self.rig.errand(&self.mounts[0], Client::space)? else { return Ok(()) };
         let added_bytes = (self.rig.options.size_bytes() / GROWTH_SHARE).next_multiple_of(64 << 20);
         self.announce(&format!("grow by {} MiB", added_bytes >> 20), &[]);
         self.rig.options.size = Some(self.rig.options.size_bytes() + added_bytes);
@@ -49,7 +49,7 @@ impl Nemesis<'_> {
 
         self.rig.revive()?;
         for mount in self.rig.mounts() {
-            let Some(after) = self.rig.pending_request(&mount, Client::space)? else { continue };
+            let Some(after) = self.rig.errand(&mount, Client::space)? else { continue };
             // Bitmaps take a little, and space comes in whole groups.
             let gained_bytes = after.total_bytes.saturating_sub(before.total_bytes);
             self.rig.remark(Promise::Grows, gained_bytes >= added_bytes / 2, |timeline| {

@@ -14,7 +14,7 @@ use rustix::fs::{AtFlags, FallocateFlags, OFlags, SeekFrom, fallocate};
 use super::client::{Client, Step, Stop};
 use super::mapping::{MAPPED_BYTES, Mapper, Mapping};
 use super::posix::{ATOMIC_BYTES, open_at, read_once, write_once};
-use super::{Mount, PendingRequest};
+use super::{Errand, Mount};
 use crate::history::{Answer, Call, Chore, MIXED, Stamp};
 use crate::pattern::{Family, Pattern, WORD_BYTES};
 use crate::promise::Promise;
@@ -185,15 +185,14 @@ impl Client {
         self.with_new_file(|client, path, _| {
             let root = client.root.clone();
             let file = client.chore(Chore::Open, || open_at(&root, path, OFlags::RDONLY | OFlags::DIRECT))?;
-            let mut pending_requests = rivals.map(|rival| {
+            let mut errands = rivals.map(|rival| {
                 let path = path.to_owned();
-                client.load.pending_request(rival, move |rival| rival.write_long(&path))
+                client.load.errand(rival, move |rival| rival.write_long(&path))
             });
             let (mut findings, mut authors, mut ended) = (Vec::new(), Vec::new(), false);
             while !ended {
-                ended = crate::wait::until(super::roles::IDLE / 8, || {
-                    pending_requests.iter_mut().all(PendingRequest::is_done)
-                });
+                ended =
+                    crate::wait::until(super::roles::IDLE / 8, || errands.iter_mut().all(Errand::is_done));
                 findings.push(client.hold_finding(Promise::WholeWrite, || {
                     let bytes = read_once(&file, ATOMIC_BYTES)?;
                     Ok(match (bytes.len(), PATTERN.author(&bytes)) {
@@ -205,9 +204,7 @@ impl Client {
                 })?);
             }
             // A crash may tear an overwrite that was not closed.
-            let [Some(ones), Some(others)] = pending_requests.map(PendingRequest::result) else {
-                return Ok(());
-            };
+            let [Some(ones), Some(others)] = errands.map(Errand::result) else { return Ok(()) };
             let is_theirs = |author| ones.contains(author) || others.contains(author);
             let ends_well = authors.last().is_some_and(|last| [ones[1], others[1]].contains(last));
             if let Some((.., verdict @ Ok(()))) = findings.last_mut()

@@ -24,15 +24,15 @@ fn rehearse(meddle: impl FnOnce(PathBuf)) -> Report {
     let mount = |node| Mount { node, life: LifeId(node as u32), dir: dir.path().into() };
     fs::create_dir(mount(0).root()).unwrap();
     (0..NODES).for_each(|node| load.set_mount(node, Some(mount(node))));
-    load.pending_request(&mount(0), Client::populate).receiver.recv().unwrap();
-    load.pending_request(&mount(0), |client| client.populate_extras(ALL)).receiver.recv().unwrap();
+    load.errand(&mount(0), Client::populate).receiver.recv().unwrap();
+    load.errand(&mount(0), |client| client.populate_extras(ALL)).receiver.recv().unwrap();
     load.start(1_000_000);
     until(Duration::MAX, || load.next_stamp.load(Relaxed) > 50_000);
     load.stop();
     until(Duration::MAX, || load.is_idle());
     meddle(mount(0).root());
-    load.pending_request(&mount(1), Client::audit).receiver.recv().unwrap();
-    load.pending_request(&mount(1), |client| client.audit_extras(ALL)).receiver.recv().unwrap();
+    load.errand(&mount(1), Client::audit).receiver.recv().unwrap();
+    load.errand(&mount(1), |client| client.audit_extras(ALL)).receiver.recv().unwrap();
     load.close_history();
     // On tmpfs a long write shows a page at a time. Allmend promises more.
     let midway = |op: &Op| {

@@ -122,14 +122,14 @@ impl Rig {
     }
 
     /// Has a client of `mount` do `work`, and waits for it. There is no result if one of its calls failed.
-    pub fn pending_request<T: Send + 'static>(
+    pub fn errand<T: Send + 'static>(
         &mut self,
         mount: &Mount,
         work: impl FnOnce(&mut Client) -> Step<T> + Send + 'static,
     ) -> Result<Option<T>> {
-        let mut pending_request = self.load.pending_request(mount, work);
-        self.wait(Duration::MAX, |_| pending_request.is_done())?;
-        Ok(pending_request.result())
+        let mut errand = self.load.errand(mount, work);
+        self.wait(Duration::MAX, |_| errand.is_done())?;
+        Ok(errand.result())
     }
 
     /// Ends every process and mount, which lets every hung call return.
