@@ -86,6 +86,34 @@ need_crate() {
         cargo install --quiet --root "$target/tools" --version "=$2" "$1"
 }
 
+# install_unoptimised NAME VERSION: a program from crates.io that takes far longer to optimise than it ever runs.
+install_unoptimised() {
+    CARGO_PROFILE_RELEASE_OPT_LEVEL=0 CARGO_PROFILE_RELEASE_LTO=off CARGO_PROFILE_RELEASE_DEBUG=false \
+        cargo install --quiet --locked --force --root "$target/tools" "$1@$2"
+}
+
+# One as new as .config/nextest.toml asks for. conda-forge has it ready built, and Debian 12 has none.
+need_nextest() {
+    local is_suitable=(cargo nextest show-config version)
+    "${is_suitable[@]}" &>/dev/null && return
+    if command -v micromamba >/dev/null &&
+        micromamba create --quiet --yes --prefix "$target/tools/conda" --channel conda-forge cargo-nextest; then
+        mkdir -p "$target/tools/bin"
+        ln -sf ../conda/bin/cargo-nextest "$target/tools/bin/"
+    fi
+    "${is_suitable[@]}" &>/dev/null || install_unoptimised cargo-nextest 0.9.143
+}
+
+# Always this version, since each has rules of its own.
+need_ruff() {
+    local version=0.17.9
+    [[ $(ruff --version 2>/dev/null) == "ruff $version" ]] && return
+    python3 -m venv "$target/tools/python"
+    "$target/tools/python/bin/pip" install --quiet --disable-pip-version-check "ruff==$version"
+    install -D "$target/tools/python/bin/ruff" "$target/tools/bin/ruff"
+    hash -r
+}
+
 need_fuse() {
     [[ -c /dev/fuse ]] || as_root modprobe fuse || {
         echo "There is no /dev/fuse. In a container, add: --device /dev/fuse --cap-add SYS_ADMIN" >&2

@@ -1,6 +1,6 @@
 //! Marks a test as expected to fail, because the bug that it shows is still open.
 //!
-//! Such a test still runs, and says in the output what it saw. `bug` is the bug's file in `journal/bugs/`,
+//! Such a test says in the output what it saw. `bug` is the bug's file in `journal/bugs/`,
 //! without its ending. `symptom` is a part of the message with which the test is expected to panic.
 
 use std::io::Write;
@@ -26,9 +26,14 @@ pub fn known_bug(bug: &str, symptom: &str, test: impl FnOnce() + Send + 'static)
     assert_eq!(outcome, Outcome::ShowedItsBug, "if {bug} is fixed, take its mark off this test");
 }
 
-/// Runs a test that fails by chance. It only reports what happened.
+/// Runs a test that fails by chance, if `$ALLMEND_TEST_RACES` is set. It only reports what happened.
+// The switch shows which races can still be lost. Off, since they take up to three minutes each and cannot fail.
+// `scripts/soak` turns it on. See `journal/decisions/running-the-tests.md`.
 pub fn known_race(bug: &str, symptom: &str, test: impl FnOnce() + Send + 'static) {
-    report(bug, &run(symptom, PATIENCE, test));
+    if std::env::var_os("ALLMEND_TEST_RACES").is_none_or(|value| value.is_empty()) {
+        return skipped("a known race, which runs with ALLMEND_TEST_RACES=1");
+    }
+    note("RACE", &format!("{bug}: {:?}", run(symptom, PATIENCE, test)));
 }
 
 /// Says that this test cannot be made on this machine, and why. The test should then return.
@@ -36,7 +41,11 @@ pub fn known_race(bug: &str, symptom: &str, test: impl FnOnce() + Send + 'static
 /// The harness can only count it as passed, so it is also added to the file that `$ALLMEND_TEST_SKIPS` names, which
 /// `scripts/test` prints last.
 pub fn skipped(reason: &str) {
-    let line = format!("SKIPPED {}: {reason}\n", std::thread::current().name().unwrap_or("a test"));
+    note("SKIPPED", reason);
+}
+
+fn note(kind: &str, text: &str) {
+    let line = format!("{kind} {}: {text}\n", std::thread::current().name().unwrap_or("a test"));
     std::io::stderr().write_all(line.as_bytes()).ok();
     if let Some(path) = std::env::var_os("ALLMEND_TEST_SKIPS") {
         let list = std::fs::File::options().append(true).open(path);
