@@ -1,0 +1,44 @@
+# Running the tests
+
+## The problem
+
+`scripts/test` took 26 minutes on 32 cores, and flaky tests had failed it twice. Its seven steps ran in series, and so did its
+test programs, each of which ended with its slowest test alone. Tests shared a process, a process group and a mount namespace,
+and the last two had [killed stopped nodes](../bugs/stopped-test-nodes-died-together.md) and
+[kept a mount alive](../bugs/a-test-waited-for-a-mount-that-a-stranger-held.md).
+
+## Where the time goes
+
+These were measured on 5 cores of a machine whose load average was 50 to 180, so only the processor times mean much.
+
+| Work | Processor time | Sum of wall times | Longest piece |
+|---|---|---|---|
+| Building the tests | 56 min | | |
+| 534 of the 551 tests of the whole system | 16 min | 59 min | 172 s |
+| 832 of the 839 other tests | 15 min | 27 min | 75 s |
+| The five models | 3.6 min | 4.3 min | 128 s |
+| The eight guards | | 52 s | 29 s |
+
+So a cluster uses a quarter of a core on average, and mostly waits for leases. The build costs more than all the tests.
+
+## The design
+
+- **Real clock and virtual clock apart.** Two runs of `cargo-nextest` go side by side, by one filter and its negation, so no
+  test can fall between them. The simulations, the lints, the models and the release build run under `SCHED_IDLE`, on what the
+  clusters leave.
+- **One cluster for every two cores,** as before. The five tests that start two nodes for each core take turns. The longest start first.
+- **Namespaces for each test,** by `scripts/isolate`. One test needs the machine's PID namespace, and would have skipped itself
+  from then on: it keeps that namespace.
+- **Tests that allow under a second run alone.** We expected twenty. There are three, all of the load driver. The other limits on
+  wall time are 4 to 30 s, or are inside known races, or are on virtual time.
+- **What cannot fail the run goes to `scripts/soak`:** the `race` cases and `known_race`. So does fuzzing, which needs a fourth
+  build and gave each target ten seconds. The inputs that once found bugs, and a hundred fixed random ones, stay.
+
+## Options that lost
+
+| Option | Why not |
+|---|---|
+| More clusters at once | With eight on 5 shared cores, 550 of 551 tests passed in 487 s. In the other, three `git` scripts ran out of their minute: the test needs 38 s of processor time, and got 28 s in 101 s. No node logged any trouble. |
+| `#[ignore]` on each known race | Whoever fixes the bug takes off `known_race`, and may leave the attribute, so that the test never runs. A switch inside `known_race` cannot be forgotten. Each skipped race is listed at the end. |
+| One run of `cargo-nextest` for all | It counts a sleeping cluster as two busy cores, so the simulations would queue behind clusters on an idle machine. Not built. |
+| Optimised builds of `cargo-nextest` and `cargo-deb` | They run for seconds. Unoptimised, they take 6 min and 1 min of processor time to build. A ready `cargo-nextest` is preferred to either. |
