@@ -8,22 +8,6 @@ use crate::common::Farm;
 use allmend_env::{known_bug, known_race};
 
 #[test]
-fn a_new_mount_does_not_take_a_strangers_disk_on_the_same_port_for_its_own() {
-    known_bug("disk-does-not-prove-itself", "the stranger's volume is mounted", || {
-        let farm = Farm::new(0);
-        farm.disk().kill();
-        let _impostor = farm.start_impostor();
-        farm.must(["mkfs", &farm.url()]);
-        let node = farm.spawn(0, |_| {});
-        let has_mounted = || node.log().contains(" mounted ");
-        crate::common::wait_until("the mount has ended or begun", || {
-            has_mounted() || node.exit_status().is_some()
-        });
-        assert!(!has_mounted(), "the stranger's volume is mounted");
-    });
-}
-
-#[test]
 fn a_lock_on_a_directory_excludes_other_nodes() {
     known_bug("locks-on-directories-stay-on-one-node", "two nodes have the lock", || {
         let farm = Farm::new(2);

@@ -10,3 +10,4 @@ mod other_target;
 mod status;
 mod torture;
 mod watching;
+mod wrong_disk;

@@ -9,11 +9,14 @@ use std::net::TcpStream;
 use std::os::unix::fs::FileExt;
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::time::Duration;
 
 use crate::common::*;
-use allmend_device::{PathState, PathStatus};
 use allmend_iscsi::wire::scsi::access_state::{OPTIMIZED, STANDBY, TRANSITIONING};
 use allmend_iscsi::{Chap, Options};
+
+/// The guest's LIO holds no write for so long. A node leaves a lost portal group only after this time.
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(3);
 
 fn frame(number: usize) -> Vec<u8> {
     contents(number as u64, 100 + number % 7 * 3000)
@@ -58,7 +61,7 @@ fn so_it_does_while_each_of_two_portal_groups_goes_away_in_turn() {
     };
     let restore = |group| {
         switch(group, true, OPTIMIZED);
-        wait_until("every node to be registered on both paths", || has_paths(2));
+        wait_until("every node to be registered in one portal group", || has_paths(1));
     };
     [1, 2].into_iter().for_each(|group| switch(group, true, OPTIMIZED));
     live_through(&farm, |moment| match moment {
@@ -85,20 +88,20 @@ fn so_it_does_while_each_of_two_portal_groups_goes_away_in_turn() {
 
 #[test]
 #[ignore = "needs another target, with two portal groups"]
-fn writes_in_flight_on_a_portal_group_that_goes_away_are_drained_from_the_other() {
+fn writes_in_flight_on_a_portal_group_that_goes_away_are_outwaited_before_the_other_is_used() {
     [1, 2].into_iter().for_each(|group| switch(group, true, OPTIMIZED));
-    let options =
-        Options { chap: Chap::from_file(setting("ALLMEND_TEST_CHAP").as_ref()).ok(), ..Options::default() };
+    let options = Options {
+        chap: Chap::from_file(setting("ALLMEND_TEST_CHAP").as_ref()).ok(),
+        command_timeout: COMMAND_TIMEOUT,
+        ..Options::default()
+    };
     allmend_env::block_on(async {
         let disk =
             allmend_iscsi::connect(&setting("ALLMEND_TEST_ARRAY").parse().unwrap(), options).await.unwrap();
         disk.register(7).await.and(disk.reserve().await).unwrap();
         let registrations = async || disk.read_keys().await.unwrap().iter().filter(|key| **key == 7).count();
         for group in [1, 2, 1, 2] {
-            // A path is listed before it is admitted, and a write that was sent before that needs a reset.
-            let is_active = |path: &PathStatus| path.state == PathState::Active;
-            while registrations().await < 2 || !disk.stats().paths.iter().all(is_active) {}
-            let failovers = disk.stats().failovers;
+            let (failovers, began) = (disk.stats().failovers, allmend_env::now());
             let switched = std::thread::spawn(move || switch(group, false, OPTIMIZED));
             let lane = async |offset: u64| {
                 while !switched.is_finished() {
@@ -109,9 +112,9 @@ fn writes_in_flight_on_a_portal_group_that_goes_away_are_drained_from_the_other(
             };
             futures::future::join_all((1..=32).map(|number| lane(number << 20))).await;
             assert_eq!((disk.stats().failovers, registrations().await), (failovers + 1, 1));
+            assert!(began.elapsed() >= COMMAND_TIMEOUT);
             switch(group, true, OPTIMIZED);
         }
-        assert_eq!(disk.stats().resets, 0);
         disk.unregister().await.unwrap();
     });
 }
@@ -133,7 +136,9 @@ fn live_through(farm: &Farm, at: impl Fn(Moment)) {
     farm.run(mkfs.iter().chain(&["--chap-file", wrong.to_str().unwrap()])).expect_refusal("CHAP");
     farm.must(mkfs.iter().chain(&["--chap-file", &chap]));
     let mount = |index| {
-        let node = farm.spawn(index, |mount| _ = mount.args(["--chap-file", &chap]));
+        let node = farm.spawn(index, |mount| {
+            _ = mount.args(["--chap-file", &chap, &format!("--disk-command-timeout={COMMAND_TIMEOUT:?}")])
+        });
         node.wait_until_mounted();
         node
     };

@@ -4,9 +4,13 @@ use std::path::{Path, PathBuf};
 use std::sync::Once;
 use std::time::Duration;
 
-use allmend_format::Superblock;
-use allmend_iscsi::{Chap, Disk, Options, Url};
-use anyhow::Context;
+use allmend_format::{Superblock, SuperblockError, VolumeId};
+use allmend_fs::VolumeError;
+use allmend_iscsi::{Chap, Disk, Options, PATHS_MAX, Url};
+use anyhow::{Context, ensure};
+
+/// How long a command that may write waits for a silent portal to show its LUN, unless the volume is named.
+const WRITERS_PORTAL_PATIENCE: Duration = Duration::from_secs(3);
 
 /// A disk, as the commands that use a volume are told of it.
 #[derive(clap::Args)]
@@ -15,7 +19,13 @@ pub struct DiskArgs {
     /// volume is mounted, its directory will do.
     #[arg(value_parser = crate::mounts::url_or_mount_point)]
     pub url: Url,
-    /// A file with the disk's CHAP secret, as USER:SECRET.
+    /// Refuse the disk unless it holds this volume. `allmend mkfs` and `allmend status` print the ID.
+    // It stops a wrong portal from passing for the disk while the right ones are down, for one more read. Off, since
+    // only the administrator knows the ID. Turn it on for every lasting mount. See `journal/bugs/two-luns-in-one-url.md`.
+    #[arg(long, value_name = "ID", env = "ALLMEND_VOLUME", value_parser = parse_volume)]
+    volume: Option<VolumeId>,
+    /// A file with the CHAP secret, as USER:SECRET. If it has a second such line, the disk must prove itself
+    /// with that one (mutual CHAP).
     // It keeps users who can reach the disk from reading it or fencing nodes; its cost was not measured. Off, since
     // the secret must be set on the array too. Turn it on for every SAN. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE", env = "ALLMEND_CHAP_FILE")]
@@ -34,9 +44,12 @@ pub struct DiskArgs {
     #[arg(long, env = "ALLMEND_NO_DIGESTS")]
     no_digests: bool,
     /// The longest that the disk takes to finish or abort a command, even in a failover. It is needed only if
-    /// the disk refuses a LOGICAL UNIT RESET, and too short is then unsafe. [default: 3m]
+    /// the disk refuses a LOGICAL UNIT RESET or is Linux's LIO, and too short is then unsafe. [default: 3m]
     #[arg(long, value_name = "TIME", env = "ALLMEND_DISK_COMMAND_TIMEOUT", value_parser = humantime::parse_duration)]
     disk_command_timeout: Option<Duration>,
+    /// The most paths to the disk to use at a time. Each takes one of the array's registrations. [default: 2]
+    #[arg(long, value_name = "N", env = "ALLMEND_DISK_PATHS", value_parser = clap::value_parser!(u8).range(1..=PATHS_MAX.into()))]
+    disk_paths: Option<u8>,
 }
 
 impl DiskArgs {
@@ -52,26 +65,62 @@ impl DiskArgs {
             source: None,
             digests: !self.no_digests,
             command_timeout,
+            paths: self.disk_paths.unwrap_or(usual.paths),
             ..usual
         })
     }
 
     /// Opens a new session.
     pub async fn connect(&self) -> anyhow::Result<Disk> {
-        Ok(allmend_iscsi::connect(&self.url, self.options()?).await?)
+        self.connect_with(self.writers_options()?).await
     }
 
     /// Like [`Self::connect`], but says so if the disk is open to every user who can reach it.
     pub async fn connect_and_warn(&self) -> anyhow::Result<Disk> {
-        let options = Options { on_open_disk: Some(warn_of_open_disk), ..self.options()? };
-        Ok(allmend_iscsi::connect(&self.url, options).await?)
+        self.connect_with(Options { on_open_disk: Some(warn_of_open_disk), ..self.writers_options()? }).await
     }
 
-    /// Opens a new session, and reads the superblock of the volume on the disk.
+    /// Opens a new session without waiting long for any portal, and reads the superblock of the volume on the disk.
     pub async fn open_volume(&self) -> anyhow::Result<(Disk, Superblock)> {
-        let disk = self.connect().await?;
+        let disk = self.connect_with(self.options()?).await?;
         let superblock = allmend_fs::read_either_place(&disk).await?;
         Ok((disk, superblock))
+    }
+
+    fn writers_options(&self) -> anyhow::Result<Options> {
+        let mut options = self.options()?;
+        if self.volume.is_none() {
+            options.portal_patience = WRITERS_PORTAL_PATIENCE;
+        }
+        Ok(options)
+    }
+
+    async fn connect_with(&self, options: Options) -> anyhow::Result<Disk> {
+        let url = &self.url;
+        let disk = allmend_iscsi::connect(url, options).await?;
+        if let Some(expected) = self.volume {
+            let found = match allmend_fs::read_either_place(&disk).await {
+                // The usual message would advise `mkfs`.
+                Err(VolumeError::Superblock(SuperblockError::NotAllmend)) => None,
+                read => Some(read.with_context(|| format!("cannot tell which volume {url} holds"))?.volume),
+            };
+            ensure!(
+                found == Some(expected),
+                "{url} holds {}, but --volume names {expected}; check the URL",
+                found.map_or("no volume".to_owned(), |found| format!("volume {found}"))
+            );
+        }
+        Ok(disk)
+    }
+}
+
+/// Reads a volume's ID, also if it has been written with the hyphens of a UUID.
+fn parse_volume(text: &str) -> Result<VolumeId, &'static str> {
+    let digits = text.trim().replace('-', "");
+    let is_whole = digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
+    match u128::from_str_radix(&digits, 16) {
+        Ok(id) if is_whole => Ok(VolumeId(id.to_be_bytes())),
+        _ => Err("write the 32 hexadecimal digits that `allmend status URL` prints after \"volume\""),
     }
 }
 

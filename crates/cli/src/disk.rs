@@ -120,7 +120,8 @@ struct Serve {
     /// Where to listen. Port 0 picks a free one. May be repeated: each address is a controller.
     #[arg(long, default_value = "127.0.0.1:3260")]
     listen: Vec<SocketAddr>,
-    /// Admit only initiators that know the secret in this file, which holds one line: USER:SECRET.
+    /// Admit only initiators that know the secret in this file, as USER:SECRET. With a second such line
+    /// the disk proves itself to those that ask (mutual CHAP).
     // It keeps out whoever lacks the secret; its cost was not measured. Off, since every tool then needs the file
     // too. Turn it on if other machines can reach the disk. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE")]
@@ -131,12 +132,22 @@ struct Serve {
     // machines. Turn it on if all nodes are on this one, as `allmend up` does. See `journal/decisions/who-may-log-in.md`.
     #[arg(long)]
     private: bool,
+    /// With --private, admit your programs without the secret too. Those that have it still get the disk's proof.
+    // It lets tools run without --chap-file; there is nothing to measure. Off, so that a secret is always demanded.
+    // `allmend up` turns it on for the secrets that it makes. See `journal/bugs/disk-does-not-prove-itself.md`.
+    #[arg(long, requires_all = ["private", "chap_file"])]
+    chap_optional: bool,
     /// The set of faults to start from.
     #[arg(long, default_value = "tearing")]
     preset: Preset,
     /// A fault to set; `allmend disk faults` lists them. May be repeated.
     #[arg(long, value_name = "NAME=VALUE", value_parser = fault)]
     fault: Vec<(String, Value)>,
+    /// Also take on some of the ways in which real arrays differ. The number decides which.
+    // It tests logins and the choice of paths; nothing was measured. Off, since a broken connection may then cost 2 s.
+    // `allmend torture` turns it on for some seeds. See `journal/decisions/ways-of-real-arrays.md`.
+    #[arg(long, value_name = "N")]
+    quirks: Option<u64>,
     /// Decides where the faults strike.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -187,14 +198,17 @@ enum Preset {
 }
 
 impl Preset {
-    fn with(self, changes: Vec<(String, Value)>) -> anyhow::Result<Faults> {
-        let faults = match self {
+    fn faults(self) -> Faults {
+        match self {
             Preset::None => Faults { torn_writes: false, ..Faults::default() },
             Preset::Tearing => Faults::default(),
             Preset::Nasty => Faults::nasty(),
-        };
-        faults.changed(Map::from_iter(changes)).context("cannot set that fault")
+        }
     }
+}
+
+fn change(faults: &Faults, changes: Vec<(String, Value)>) -> anyhow::Result<Faults> {
+    faults.changed(Map::from_iter(changes)).context("cannot set that fault")
 }
 
 fn fault(text: &str) -> Result<(String, Value), &'static str> {
@@ -213,7 +227,7 @@ pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
         Action::Faults { served, preset, mut changes } => {
             let control = Control::new(served.dir);
             if let Some(preset) = preset {
-                control.set_faults(&preset.with(std::mem::take(&mut changes))?)?;
+                control.set_faults(&change(&preset.faults(), std::mem::take(&mut changes))?)?;
             }
             let faults = control.change_faults(Map::from_iter(changes))?;
             writeln!(std::io::stdout(), "{}", serde_json::to_string_pretty(&faults)?)?;
@@ -234,13 +248,15 @@ pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
 
 async fn serve(args: Serve) -> anyhow::Result<()> {
     let quit = quit_signal()?;
+    let faults = args.quirks.into_iter().fold(args.preset.faults(), Faults::with_quirks);
     let server = Server::start(Settings {
         dir: args.dir,
         size_bytes: args.size,
         listen: args.listen,
         chap: read_chap(args.chap_file.as_deref())?,
+        chap_optional: args.chap_optional,
         private: args.private,
-        faults: args.preset.with(args.fault)?,
+        faults: change(&faults, args.fault)?,
         seed: args.seed,
     })?;
     writeln!(std::io::stdout(), "{}", server.url())?;

@@ -1,9 +1,10 @@
 //! `allmend up`: a whole cluster on this machine, for trying things out.
 //!
 //! It only runs the other subcommands, each as a process of its own. Under the directory:
-//! `disk/` holds the data, `mnt/N` are the mounts, and `log/` and `pid/` have a file for each process.
+//! `disk/` holds the data, `mnt/N` are the mounts, `chap` has the secrets, and `log/` and `pid/` have a file for each process.
 
 use std::fs::{self, DirBuilder, File};
+use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::os::unix::process::CommandExt;
@@ -11,7 +12,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitCode, Stdio};
 use std::time::Duration;
 
-use allmend_env::{now, sleep};
+use allmend_env::{now, random, sleep};
 use allmend_format::SuperblockError;
 use allmend_fs::VolumeError;
 use allmend_iscsi::{Options, Url};
@@ -25,6 +26,10 @@ use crate::{mkfs, mounts, size};
 
 /// A file that says that the disk has had a volume, which damage to the disk cannot erase.
 const FORMATTED: &str = "formatted";
+
+/// The secrets that a private disk gets if it is given none. With them it proves itself to each new mount, so a user
+/// who takes its port while it is down cannot pass for it.
+const OWN_SECRETS: &str = "chap";
 
 const EXAMPLES: &str = "\
 Examples:
@@ -64,7 +69,8 @@ pub struct Args {
     /// can reach it and knows the secret, if there is one. May be repeated: each address is a controller.
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:0")]
     listen: Vec<SocketAddr>,
-    /// Have the disk demand the secret in this file, which holds one line: USER:SECRET.
+    /// Have the disk demand the secret in this file, as USER:SECRET. With a second such line it
+    /// proves itself to the nodes. [default: on a loopback address, secrets are made in DIR/chap]
     // It lets nodes on other machines in, and nobody else; its cost was not measured. Off, since every tool then
     // needs the file too. Turn it on with a --listen that others can reach. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE")]
@@ -140,10 +146,12 @@ impl Farm {
             }
             let name = format!("node{index}");
             let mut command = allmend(["mount", &url.to_string(), "--name", &name])?;
+            // Not as a flag, which the mount options might give a second time.
+            command.envs(self.chap_file().map(|file| ("ALLMEND_CHAP_FILE", file)));
             self.nodes.push(Process::start(
                 &self.dir,
                 &name,
-                command.arg(mount).args(self.chap_option()).args(&self.args.mount_options),
+                command.arg(mount).args(&self.args.mount_options),
             )?);
         }
         for node in &mut self.nodes {
@@ -161,17 +169,41 @@ impl Farm {
         self.dir.join(format!("mnt/{index}"))
     }
 
-    fn chap_option(&self) -> impl Iterator<Item = &Path> {
-        self.args.chap_file.iter().flat_map(|file| [Path::new("--chap-file"), file])
+    fn is_private(&self) -> bool {
+        self.args.listen.iter().all(|address| address.ip().is_loopback())
+    }
+
+    fn chap_file(&self) -> Option<PathBuf> {
+        self.args.chap_file.clone().or_else(|| self.is_private().then(|| self.dir.join(OWN_SECRETS)))
+    }
+
+    /// Keeps those of an earlier run.
+    fn make_secrets(&self) -> Result<()> {
+        let path = self.dir.join(OWN_SECRETS);
+        if read_chap(Some(&path)).is_err() {
+            // It has mode 600 from the start.
+            let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
+            for user in ["node", "disk"] {
+                writeln!(file, "{user}:{:016x}{:016x}", random(), random())?;
+            }
+            file.persist_noclobber(&path).with_context(|| {
+                format!("cannot use {} for the disk's secrets; remove it", path.display())
+            })?;
+        }
+        Ok(())
     }
 
     async fn start_disk(&mut self) -> Result<Url> {
         let data = self.dir.join("disk");
         let mut command = allmend(["disk", "serve", "--dir"])?;
-        command.arg(&data).args(self.chap_option());
+        command.arg(&data).args(self.chap_file().iter().flat_map(|file| [Path::new("--chap-file"), file]));
         command.args(self.args.listen.iter().map(|address| format!("--listen={address}")));
-        if self.args.listen.iter().all(|address| address.ip().is_loopback()) {
+        if self.is_private() {
             command.arg("--private");
+            if self.args.chap_file.is_none() {
+                self.make_secrets()?;
+                command.arg("--chap-optional");
+            }
         } else if self.args.chap_file.is_none() {
             eprintln!("Warning: the disk lets anyone log in who can reach it; give --chap-file to close it.");
         }
@@ -225,9 +257,13 @@ impl Farm {
         if nodes > 1 {
             println!("  kill -9 $(cat {dir}/pid/node0); cat {last}/greeting");
         }
-        println!("  allmend status {url}");
-        println!("  allmend top {url}");
-        println!("  allmend mount {url} {first} --name node0");
+        let option = |file: Option<PathBuf>| {
+            file.map(|it| format!(" --chap-file {}", it.display())).unwrap_or_default()
+        };
+        let (demanded, known) = (option(self.args.chap_file.clone()), option(self.chap_file()));
+        println!("  allmend status {url}{demanded}");
+        println!("  allmend top {url}{demanded}");
+        println!("  allmend mount {url} {first} --name node0{known}");
         println!("  allmend bench {dir}/mnt/*");
         println!("\nCtrl-C stops everything and keeps the data.");
     }

@@ -30,6 +30,14 @@ pub enum Error {
     /// The text does not say where a disk is.
     #[error("`{0}` is not a disk's URL; write iscsi://HOST:PORT[,HOST:PORT][/TARGET/LUN]")]
     NotAUrl(String),
+    /// The portals of one URL lead to these LUNs.
+    #[error("its portals lead to different LUNs: {0}; a URL names one LUN, so take out the wrong portal")]
+    DifferentLuns(String),
+    /// The disk's logical sectors have this many bytes.
+    #[error(
+        "sectors of {0} bytes are not supported yet; use a LUN with logical sectors of 512 bytes (512n or 512e)"
+    )]
+    SectorSize(u64),
     /// The disk's answer makes no sense.
     #[error("the disk broke the protocol: {0}")]
     Protocol(String),

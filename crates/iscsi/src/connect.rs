@@ -1,24 +1,30 @@
 //! Opening a session: reaching one portal, finding the disk behind it, and starting a path to every other.
+//!
+//! Each of the URL's portals that answers must lead to the same LUN, or there would be no telling which is meant.
 
 use std::cell::Cell;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::timeout;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
+use crate::choice::Rule;
 use crate::disk::{Initiator, Owned, Shared};
-use crate::login::{self, Link, Portal};
-use crate::path::State;
+use crate::login::{self, Link, Portal, TargetPort};
+use crate::path::{Path, State};
 use crate::probe::{self, Unit};
 use crate::session::Session;
-use crate::{Address, Chap, Disk, Error, Result, Url};
+use crate::{Address, Chap, Disk, Error, Result, Url, alua};
 
 /// How long a portal that does not answer holds up the start. Its path joins the others when it can.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
+/// The same for one of the URL's portals that has begun to answer. It has yet to show which LUN it leads to.
+const SLOW_LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 const FRESH_NAME_PREFIX: &str = "iqn.2026-01.org.allmend:node.";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -39,6 +45,10 @@ pub struct Options {
     /// The longest that the disk takes to finish or abort a command, even in a failover. It matters only
     /// if the disk refuses to be reset: whoever needs a fenced node's writes ended then waits this long.
     pub command_timeout: Duration,
+    /// The most paths to use at a time. Each takes one of the array's registrations.
+    pub paths: u8,
+    /// How long to wait for a silent portal of the URL, in case it leads to another LUN than the others.
+    pub portal_patience: Duration,
 }
 
 impl Default for Options {
@@ -51,11 +61,13 @@ impl Default for Options {
             source: None,
             digests: true,
             command_timeout: Duration::from_secs(180),
+            paths: 2,
+            portal_patience: STRAGGLER_TIMEOUT,
         }
     }
 }
 
-/// Logs in through each of the URL's portals, and through any further portal group that the target names.
+/// Logs in through each of the URL's portals, and through any further target port that the target names.
 /// It fails fast if none of the URL's can be reached. From then on, each is tried for ever.
 pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
     let failed = |error: &dyn std::fmt::Display| Error::Connect(format!("{url}: {error}"));
@@ -64,22 +76,14 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
         Ok(Portal::new(login::resolve(address)?, target, options.clone()))
     };
     let (first, portal, mut link) = reach_any(url, &portal_at).await.map_err(|error| failed(&error))?;
-    let discovered = match link.portals().await {
-        Ok(portals) => portals,
-        Err(error) => {
-            tracing::debug!("the target does not list its portals: {error}");
-            link = portal.log_in().await.map_err(|error| failed(&error))?;
-            Vec::new()
-        }
-    };
-    let discovered: Vec<_> =
-        discovered.into_iter().map(|(address, port)| (portal.sibling(address), address, port)).collect();
+    let discovered = list_portals(&portal, &mut link).await.map_err(|error| failed(&error))?;
     let (session, local_ip) = (Owned(Rc::default()), link.stream.local_addr().ip());
     session.0.resets.command_timeout.set(options.command_timeout);
     session.0.add_path(portal, Some(link.port.clone()), Some(link));
 
     let open = async {
         let session = &session.0;
+        let first_path = session.paths.borrow()[0].clone();
         // Only now can another portal be checked for leading to the same disk.
         probe::identify(session, url.unit.as_ref().map(|&(_, lun)| lun)).await?;
         for address in url.addresses.iter().filter(|address| *address != first) {
@@ -89,15 +93,14 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
             }
         }
         // The URL's addresses come first: they may be the only ones that reach the target from here.
-        await_first_logins(session).await;
-        for (portal, address, port) in discovered {
-            let is_known = session.paths.borrow().iter().any(|path| path.portal.has_address(address));
-            if !is_known && session.path_to(&port).is_none() {
-                session.add_path(portal, Some(port), None);
-            }
-        }
-        await_first_logins(session).await;
-        Unit::probe(session).await
+        await_logins(session, options.portal_patience, |_| true).await;
+        await_logins(session, SLOW_LOGIN_TIMEOUT, |path| path.portal.times_heard.get() > 0).await;
+        refuse_other_luns(session, &first_path)?;
+        add_discovered(session, &first_path, discovered).await;
+        await_logins(session, STRAGGLER_TIMEOUT, |_| true).await;
+        let unit = Unit::probe(session).await?;
+        choose(session, if unit.fences_by_name { Rule::OneGroup } else { Rule::AtMost(options.paths) }).await;
+        Ok::<_, Error>(unit)
     };
     let unit = timeout(PROBE_TIMEOUT, open)
         .await
@@ -142,7 +145,70 @@ async fn reach_any<'a>(
     outcome
 }
 
-async fn await_first_logins(session: &Session) {
-    let are_tried = || session.paths.borrow().iter().all(|path| path.state.get() != State::Untried);
-    let _ = timeout(STRAGGLER_TIMEOUT, session.until(are_tried)).await;
+/// The target's portals. Some targets list them only in a discovery session, and some end the `link` that asks.
+async fn list_portals(portal: &Portal, link: &mut Link) -> io::Result<Vec<(SocketAddr, TargetPort)>> {
+    match link.portals().await {
+        Ok(portals) if !portals.is_empty() => return Ok(portals),
+        Ok(_) => {}
+        Err(_) => *link = portal.log_in().await?,
+    }
+    let listed = portal.discover(&link.port.target).await;
+    Ok(listed
+        .inspect_err(|error| tracing::debug!("the target does not list its portals: {error}"))
+        .unwrap_or_default())
+}
+
+/// Gives the paths that are `awaited` some time to end their first logins.
+async fn await_logins(session: &Session, patience: Duration, awaited: impl Fn(&Path) -> bool) {
+    let is_pending = |path: &Rc<Path>| path.state.get() == State::Untried && awaited(path);
+    let _ = timeout(patience, session.until(|| !session.paths.borrow().iter().any(is_pending))).await;
+}
+
+fn refuse_other_luns(session: &Session, first: &Path) -> Result<()> {
+    let describe = |path: &Path, lun: &_| format!("{} has {lun}", path.portal);
+    let stranger = |path: &Rc<Path>| path.stranger.borrow().as_ref().map(|lun| describe(path, lun));
+    let mut luns: Vec<_> = session.paths.borrow().iter().filter_map(stranger).collect();
+    if luns.is_empty() {
+        return Ok(());
+    }
+    luns.extend(session.identity.get().map(|(_, lun)| describe(first, lun)));
+    luns.sort();
+    Err(Error::DifferentLuns(luns.join(", but ")))
+}
+
+/// Starts a path to each `discovered` portal that may lead to a target port of its own.
+async fn add_discovered(session: &Rc<Session>, first: &Path, discovered: Vec<(SocketAddr, TargetPort)>) {
+    let mut in_known_groups = Vec::new();
+    for (address, port) in discovered {
+        let paths = session.all_paths();
+        let is_its_group = |known: &TargetPort| (&known.target, known.group) == (&port.target, port.group);
+        if paths.iter().any(|path| path.portal.has_address(address)) {
+            continue;
+        }
+        match paths.iter().any(|path| path.port.borrow().iter().any(is_its_group)) {
+            true => in_known_groups.push(address),
+            false => session.add_path(first.portal.sibling(address), Some(port), None),
+        }
+    }
+    // By the standard a portal group is one port. Its other addresses matter only if the array counts more ports.
+    if !in_known_groups.is_empty() && alua::count_ports(session, first).await > session.all_paths().len() {
+        in_known_groups
+            .into_iter()
+            .for_each(|address| session.add_path(first.portal.sibling(address), None, None));
+    }
+}
+
+async fn choose(session: &Rc<Session>, rule: Rule) {
+    let paths = session.all_paths();
+    if paths.len() > rule.paths_max() {
+        let states = paths.iter().map(|path| alua::refresh(session, path));
+        let _ = timeout(STRAGGLER_TIMEOUT, join_all(states)).await;
+        if rule == Rule::OneGroup {
+            tracing::info!(
+                "this disk is Linux's LIO, which cannot end the writes of a portal group that is lost; using one \
+                 portal group, and another only when that has been away for --disk-command-timeout"
+            );
+        }
+    }
+    session.choose_paths(rule);
 }

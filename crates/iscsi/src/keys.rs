@@ -16,8 +16,8 @@ const FENCE: ReservationKind = ReservationKind::WriteExclusiveAllRegistrants;
 const KEY_LIST_BYTES: usize = 0xfff8;
 const VARIANT_SHIFT: u32 = 57;
 const CANDIDATE: u64 = 0xf;
-/// Each path needs a variant of its own.
-pub(crate) const PATHS_MAX: u8 = CANDIDATE as u8 - 1;
+/// The most paths that a session can have. Each needs a variant of the key for itself.
+pub const PATHS_MAX: u8 = CANDIDATE as u8 - 1;
 
 /// The key of which `key` is a variant, or else itself.
 pub(crate) fn family(key: u64) -> u64 {

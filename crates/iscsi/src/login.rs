@@ -1,4 +1,4 @@
-//! Getting from an address to a logged-in connection: discovery, CHAP, negotiation and redirection.
+//! Getting from an address to a logged-in connection: discovery, the stages of a login, and redirection.
 //!
 //! Every login through one [`Portal`] names a new session under the same ISID. The target must then end the old
 //! one first, so no command that was sent earlier to the same [`TargetPort`] can still land.
@@ -11,8 +11,10 @@ use std::{fmt, io};
 use allmend_env::net::{self, Stream};
 use bytes::Bytes;
 
+use crate::identity::Identity;
+use crate::negotiation::{Negotiation, UNAUTHORIZED};
 use crate::queue::Request;
-use crate::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
+use crate::wire::framing::{Inbox, Outbox};
 use crate::wire::pdu::{Header, NO_TAG, Pdu, flag, opcode, stage};
 use crate::wire::scsi::{Sense, sense_key, status};
 use crate::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
@@ -53,6 +55,8 @@ pub(crate) struct TargetPort {
     pub target: String,
     /// The portal group's tag.
     pub group: usize,
+    /// The port's number in the array, if that is known. Two controllers may have the same tag, but not the same number.
+    pub relative: Option<u16>,
 }
 
 /// A connection in the full feature phase.
@@ -131,24 +135,32 @@ impl Portal {
 
     pub async fn log_in(&self) -> io::Result<Link> {
         if self.target.get().is_none() {
-            let target = self.open_session().await?.only_target().await?;
+            let target = self.open_session(None).await?.only_target().await?;
             let _ = self.target.set(target);
         }
-        self.open_session().await
+        self.open_session(self.target.get().map(String::as_str)).await
     }
 
-    /// Logs in to the target, or for discovery if its name is not known yet.
-    async fn open_session(&self) -> io::Result<Link> {
+    /// Asks a discovery session for the portals of `target`.
+    pub async fn discover(&self, target: &str) -> io::Result<Vec<(SocketAddr, TargetPort)>> {
+        let mut link = self.open_session(None).await?;
+        let answer = link.send_targets("All").await?;
+        allmend_env::spawn(link.log_out());
+        Ok(portals_of(target, &answer))
+    }
+
+    /// Logs in to `target`, or for discovery if there is none.
+    async fn open_session(&self, target: Option<&str>) -> io::Result<Link> {
         let (mut addresses, mut first_reached) = (self.addresses.borrow().clone(), None);
         for _ in 0..REDIRECTS_MAX {
             let (stream, reached) = connect(&addresses, self.options.source).await?;
             stream.give_up_after(DELIVERY_TIMEOUT)?;
             let address = *first_reached.get_or_insert(reached);
-            let port = TargetPort { target: self.target.get().cloned().unwrap_or_default(), group: 0 };
+            let port = TargetPort { target: target.unwrap_or_default().to_owned(), ..TargetPort::default() };
             let (inbox, limits) = Default::default();
             let mut link =
                 Link { stream, address, port, inbox, limits, cmd_sn: 1, max_cmd_sn: 0, exp_stat_sn: 0 };
-            match self.negotiate(&mut link).await? {
+            match self.negotiate(&mut link, target).await? {
                 Outcome::LoggedIn => {
                     link.inbox.digests = link.limits.digests;
                     return Ok(link);
@@ -159,10 +171,9 @@ impl Portal {
         Err(violation("the target redirects without end"))
     }
 
-    async fn negotiate(&self, link: &mut Link) -> io::Result<Outcome> {
-        let (mut present, mut keys) = (stage::SECURITY, self.introduction());
-        let is_normal = keys.get("SessionType") == Some("Normal");
-        let (mut is_challenged, mut is_private) = (false, false);
+    async fn negotiate(&self, link: &mut Link, target: Option<&str>) -> io::Result<Outcome> {
+        let mut negotiation = Negotiation::new(&self.options, target);
+        let (mut present, mut keys, mut is_private) = (stage::SECURITY, negotiation.introduction(), false);
         for _ in 0..ROUNDS_MAX {
             let next = if present == stage::SECURITY { stage::OPERATIONAL } else { stage::FULL_FEATURE };
             let request = Header::new(opcode::LOGIN_REQUEST).with_isid(self.isid);
@@ -174,74 +185,58 @@ impl Portal {
             if header.login_status() != 0 {
                 return refusal(header.login_status(), &answer);
             }
-            is_challenged |= answer.get("CHAP_C").is_some();
             is_private |= answer.get("TargetAlias") == Some(chap::PRIVATE_ALIAS);
             link.limits.learn(&answer);
             link.port.group = answer.number("TargetPortalGroupTag").unwrap_or(link.port.group);
+            keys = negotiation.reply(&keys, &answer)?;
             if !header.has(flag::FINAL) {
-                keys = self.authenticate(&answer)?;
-            } else if header.stages().1 == stage::FULL_FEATURE {
-                if self.wants_secret.get() && !is_challenged {
-                    return Err(io::Error::other(
-                        "what is served there now does not ask for the CHAP secret, as the disk did; \
-                         have it ask again, or mount anew",
-                    ));
-                }
-                self.wants_secret.set(is_normal && is_challenged);
-                let is_open = is_normal && !is_challenged && !is_private;
-                if let Some(warn) = self.options.on_open_disk.filter(|_| is_open) {
-                    warn();
+                continue;
+            }
+            negotiation.check_proof()?;
+            if header.stages().1 == stage::FULL_FEATURE {
+                if target.is_some() {
+                    self.note_guard(negotiation.is_challenged, is_private)?;
                 }
                 return Ok(Outcome::LoggedIn);
-            } else {
-                (present, keys) = (stage::OPERATIONAL, self.proposal());
             }
+            (present, keys) = (stage::OPERATIONAL, negotiation.proposal());
         }
         Err(violation("the login does not end"))
     }
 
-    fn introduction(&self) -> Keys {
-        let mut keys = Keys::default();
-        keys.push("InitiatorName", &self.options.initiator_name);
-        match self.target.get() {
-            Some(target) => keys.push("SessionType", "Normal").push("TargetName", target),
-            None => keys.push("SessionType", "Discovery"),
-        };
-        // None first: LIO takes the first that it knows, even for discovery, where it may have no secret.
-        keys.push("AuthMethod", if self.options.chap.is_some() { "None,CHAP" } else { "None" });
-        keys
+    /// Takes note of how the target has guarded a login. It fails if the target no longer asks for the secret.
+    fn note_guard(&self, is_challenged: bool, is_private: bool) -> io::Result<()> {
+        if self.wants_secret.get() && !is_challenged {
+            return Err(io::Error::other(
+                "what is served there now does not ask for the CHAP secret, as the disk did; \
+                 have it ask again, or mount anew",
+            ));
+        }
+        self.wants_secret.set(is_challenged);
+        if let Some(warn) = self.options.on_open_disk.filter(|_| !is_challenged && !is_private) {
+            warn();
+        }
+        Ok(())
     }
+}
 
-    /// The next step of CHAP, if `answer` calls for one.
-    fn authenticate(&self, answer: &Keys) -> io::Result<Keys> {
-        let mut keys = Keys::default();
-        let Some(user) = &self.options.chap else { return Ok(keys) };
-        if answer.get("AuthMethod") == Some("CHAP") {
-            keys.push("CHAP_A", chap::MD5);
+/// The portals that an `answer` to SendTargets lists for `target`.
+fn portals_of(target: &str, answer: &Keys) -> Vec<(SocketAddr, TargetPort)> {
+    let portal = |listed: &str| {
+        let (address, group) = listed.rsplit_once(',')?;
+        let address =
+            resolve(&Address::parse(address)?).ok()?.pop().filter(|it| !it.ip().is_unspecified())?;
+        Some((address, TargetPort { target: target.to_owned(), group: group.parse().ok()?, relative: None }))
+    };
+    let (mut is_ours, mut portals) = (true, Vec::new());
+    for (key, value) in answer.iter() {
+        match key {
+            "TargetName" => is_ours = value.eq_ignore_ascii_case(target),
+            "TargetAddress" if is_ours => portals.extend(portal(value)),
+            _ => {}
         }
-        if let Some(challenge) = answer.get("CHAP_C") {
-            let (id, challenge) = (answer.number("CHAP_I").zip(chap::decode_binary(challenge)))
-                .ok_or_else(|| violation("an unreadable CHAP challenge"))?;
-            keys.push("CHAP_N", &user.user);
-            keys.push("CHAP_R", chap::encode_binary(&user.respond(id as u8, &challenge)));
-        }
-        Ok(keys)
     }
-
-    fn proposal(&self) -> Keys {
-        let mut keys = Keys::default();
-        let digests =
-            if self.options.digests && self.target.get().is_some() { "CRC32C,None" } else { "None" };
-        keys.push("HeaderDigest", digests).push("DataDigest", digests).push("ErrorRecoveryLevel", 0);
-        keys.push("DefaultTime2Wait", 0).push("DefaultTime2Retain", 0);
-        keys.push("MaxRecvDataSegmentLength", SEGMENT_BYTES_MAX);
-        if self.target.get().is_some() {
-            keys.push("InitialR2T", "Yes").push("ImmediateData", "Yes").push("MaxOutstandingR2T", 1);
-            keys.push("MaxBurstLength", SEGMENT_BYTES_MAX).push("FirstBurstLength", SEGMENT_BYTES_MAX);
-            keys.push("MaxConnections", 1).push("DataPDUInOrder", "Yes").push("DataSequenceInOrder", "Yes");
-        }
-        keys
-    }
+    portals
 }
 
 /// Adds advice to a hang-up during authentication. That is how LIO refuses a login that offers no secret.
@@ -274,7 +269,8 @@ fn refusal(status: u16, answer: &Keys) -> io::Result<Outcome> {
         0x0300..=0x03ff => "the target is out of order or out of resources; try again later",
         _ => "the target refused the login; check its log",
     };
-    Err(io::Error::other(format!("{reason} (login status {status:#06x})")))
+    let kind = if matches!(status, 0x0201 | 0x0202) { UNAUTHORIZED } else { io::ErrorKind::Other };
+    Err(io::Error::new(kind, format!("{reason} (login status {status:#06x})")))
 }
 
 pub(crate) fn resolve(address: &Address) -> io::Result<Vec<SocketAddr>> {
@@ -342,13 +338,27 @@ impl Link {
                 (status::GOOD, _, data) => return Ok(data),
                 (_, Sense { key: sense_key::UNIT_ATTENTION, .. }, _) => {}
                 (status, sense, _) => {
-                    return Err(io::Error::other(format!(
-                        "a command fails with status {status:#04x} ({sense})"
-                    )));
+                    let is_unknown = sense.key == sense_key::ILLEGAL_REQUEST && sense != Sense::NO_SUCH_LUN;
+                    let kind = if is_unknown { io::ErrorKind::Unsupported } else { io::ErrorKind::Other };
+                    return Err(io::Error::new(
+                        kind,
+                        format!("a command fails with status {status:#04x} ({sense})"),
+                    ));
                 }
             }
         }
         Err(violation("the target's unit attentions do not end"))
+    }
+
+    /// Asks what answers for `lun`, and learns the target port's number from that.
+    pub async fn identify(&mut self, lun: u64) -> io::Result<Identity> {
+        let ask = async |request| match self.ask(lun, &request).await {
+            Err(error) if error.kind() == io::ErrorKind::Unsupported => Ok(Bytes::new()),
+            other => other,
+        };
+        let identity = Identity::read(ask).await?;
+        self.port.relative = identity.relative_port;
+        Ok(identity)
     }
 
     async fn ask_once(&mut self, lun: u64, request: &Request) -> io::Result<(u8, Sense, Bytes)> {
@@ -392,18 +402,7 @@ impl Link {
     /// Asks for all the portals of the target that this link has reached.
     pub async fn portals(&mut self) -> io::Result<Vec<(SocketAddr, TargetPort)>> {
         let target = self.port.target.clone();
-        let portal = |listed: &str| {
-            let (address, group) = listed.rsplit_once(',')?;
-            let address =
-                resolve(&Address::parse(address)?).ok()?.pop().filter(|it| !it.ip().is_unspecified())?;
-            Some((address, TargetPort { target: target.clone(), group: group.parse().ok()? }))
-        };
-        let answer = self.send_targets(&target).await?;
-        Ok(answer
-            .iter()
-            .filter(|&(key, _)| key == "TargetAddress")
-            .filter_map(|pair| portal(pair.1))
-            .collect())
+        Ok(portals_of(&target, &self.send_targets(&target).await?))
     }
 
     /// Asks a discovery session for the name of the portal's one target.

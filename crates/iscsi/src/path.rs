@@ -1,7 +1,7 @@
-//! One way to the disk: an ISID of its own, and one portal group of the target. SCSI calls it an I_T nexus.
+//! One way to the disk: an ISID of its own, and one port of the target. SCSI calls it an I_T nexus.
 //!
 //! A path logs in again for ever. The target must then end the old session's commands, but only those of this
-//! path. So an address that now leads to another portal group is not this path any more, and is passed on.
+//! path. So an address that now leads to another target port is not this path any more, and is passed on.
 //!
 //! Before a login is used, it must show the same disk, and the reservation if the session relies on it.
 
@@ -16,10 +16,12 @@ use allmend_env::{Instant, now, random, sleep};
 use tokio::sync::Notify;
 
 use crate::alua::{self, Access};
+use crate::choice::Rule;
 use crate::connection::Connection;
+use crate::identity::Identity;
 use crate::keys::{self, PATHS_MAX};
 use crate::login::{Link, Portal, TargetPort};
-use crate::probe;
+use crate::negotiation::UNAUTHORIZED;
 use crate::queue::{Command, Effect, Queue};
 use crate::registrar::Registration;
 use crate::session::{Fence, Queueing, Session};
@@ -29,7 +31,13 @@ const RECONNECT_PAUSE_MIN: Duration = Duration::from_millis(5);
 /// Short, because the others wait only so long for a node's heartbeat once the disk is back.
 const RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(100);
 /// While another path is up there is less hurry, and a controller may be away for hours.
-const SPARE_RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(500);
+const UNHURRIED_RECONNECT_PAUSE_MAX: Duration = Duration::from_millis(500);
+/// The first pause after a refused secret. Arrays log each such login, and some shut out whoever keeps trying.
+const REFUSED_PAUSE_MIN: Duration = Duration::from_secs(1);
+/// The longest that a path stays away when the target has refused it, or has asked for a pause.
+const RESPITE_MAX: Duration = Duration::from_secs(60);
+/// The same while no other path serves. A node whose heartbeat stands still for twice as long may be fenced.
+const RESPITE_MAX_ON_THE_ONLY_PATH: Duration = Duration::from_secs(3);
 /// How long a new login is given to end the commands in doubt, before they are drained from another path.
 const LOGIN_PATIENCE: Duration = Duration::from_millis(400);
 /// A disk that loses power in the middle of a login sends no reset, and waiting the whole timeout for it can get
@@ -37,11 +45,21 @@ const LOGIN_PATIENCE: Duration = Duration::from_millis(400);
 const FIRST_LOGIN_MAX: Duration = Duration::from_millis(2500);
 
 pub(crate) struct Path {
-    /// Its place among the session's paths, which is never given to another.
+    /// Its place among the session's paths, which no other has.
     pub number: u8,
     pub portal: Portal,
     /// Known from the first login on, or from discovery.
     pub port: RefCell<Option<TargetPort>>,
+    /// Its port's ALUA group, as of the last login.
+    pub controller: Cell<Option<u16>>,
+    /// The LUN that a login has found there in place of the session's.
+    pub stranger: RefCell<Option<Identity>>,
+    /// Whether another has been chosen in its place. It then takes no new command.
+    pub is_surplus: Cell<bool>,
+    /// When its last connection ended.
+    pub lost_at: Cell<Instant>,
+    /// How long the target has asked it to wait before the next login (Time2Wait).
+    pub time_to_wait: Cell<Duration>,
     pub queue: RefCell<Queue>,
     /// Tells the connection to look at the queue, and whether it is to end.
     pub work: Notify,
@@ -91,7 +109,7 @@ pub(crate) struct Doubts {
 impl Session {
     /// Starts a path through `portal`. It begins with `link`, if that is logged in already.
     pub fn add_path(self: &Rc<Self>, portal: Portal, port: Option<TargetPort>, link: Option<Link>) {
-        let number = (0..PATHS_MAX).find(|&free| self.paths.borrow().iter().all(|path| path.number != free));
+        let number = (0..PATHS_MAX).find(|&free| self.all_paths().iter().all(|path| path.number != free));
         let Some(number) = number else {
             return tracing::warn!("not using {portal}: there are {PATHS_MAX} paths to the disk already");
         };
@@ -99,6 +117,11 @@ impl Session {
             number,
             portal,
             port: RefCell::new(port),
+            controller: Cell::new(None),
+            stranger: RefCell::default(),
+            is_surplus: Cell::new(false),
+            lost_at: Cell::new(now()),
+            time_to_wait: Cell::default(),
             queue: RefCell::default(),
             work: Notify::new(),
             state: Cell::new(State::Untried),
@@ -113,26 +136,50 @@ impl Session {
             doubts: RefCell::default(),
             commands: Cell::new(0),
         });
-        self.paths.borrow_mut().push(path.clone());
+        self.place(path.clone());
         allmend_env::spawn(alua::follow(self.clone(), path.clone()));
         allmend_env::spawn(vetting::keep_vetted(self.clone(), path.clone()));
         allmend_env::spawn(path.run(self.clone(), link));
         self.update();
     }
 
-    pub fn path_to(&self, port: &TargetPort) -> Option<Rc<Path>> {
-        self.paths.borrow().iter().find(|path| path.port.borrow().as_ref() == Some(port)).cloned()
+    /// Takes the LUN that the first path has described for the session's. Every later login must show the same.
+    pub fn adopt(&self, lun: u64, identity: Identity) {
+        match &self.all_paths()[..] {
+            [first] => {
+                first.controller.set(identity.controller);
+                first.port.borrow_mut().iter_mut().for_each(|port| port.relative = identity.relative_port);
+            }
+            // There is no telling which of them has answered. Each learns its port at a new login.
+            several => several.iter().for_each(|path| path.hang_up()),
+        }
+        let _ = self.identity.set((lun, identity));
     }
 
-    /// Whether some path but `path` is logged in.
+    /// The path that leads to `port`, or else one to its portal group that has yet to learn its port's number.
+    fn path_to(&self, port: &TargetPort, asker: &Rc<Path>) -> Option<Rc<Path>> {
+        let paths = [vec![asker.clone()], self.all_paths()].concat();
+        let find = |port: &TargetPort| paths.iter().find(|path| path.port.borrow().as_ref() == Some(port));
+        find(port).or_else(|| find(&TargetPort { relative: None, ..port.clone() })).cloned()
+    }
+
+    /// Whether some path but `path` is logged in, and could soon take over.
     pub fn has_alternative_to(&self, path: &Path) -> bool {
-        self.paths.borrow().iter().any(|other| other.number != path.number && other.is_up())
+        let others = match self.choice.rule.get() {
+            Rule::OneGroup => self.paths.borrow().clone(),
+            _ => self.all_paths(),
+        };
+        others.iter().any(|other| other.number != path.number && other.is_up())
     }
 }
 
 impl Path {
     pub fn is_up(&self) -> bool {
         self.state.get() == State::Up
+    }
+
+    pub fn relative_port(&self) -> Option<u16> {
+        self.port.borrow().as_ref()?.relative
     }
 
     pub fn is_in_login(&self, login: u64) -> bool {
@@ -217,6 +264,7 @@ impl Path {
     /// Sorts out the commands that were `unanswered`, with the times at which they were sent, oldest first.
     fn go_down(&self, session: &Session, unanswered: Vec<(Instant, Command)>, drain_at: Instant) {
         self.state.set(State::Down);
+        self.lost_at.set(now());
         if session.has_several_paths() {
             self.question_registration(false);
         }
@@ -245,7 +293,8 @@ impl Path {
         loop {
             if self.state.get() != State::Untried {
                 // At random, so that a farm does not knock in step.
-                sleep(pause / 2 + pause * (random() % 512) as u32 / 1024).await;
+                let pause = pause / 2 + pause * (random() % 512) as u32 / 1024;
+                stay_away(session, self.time_to_wait.take() + pause).await;
             }
             if session.closed.get() || session.fence.get() == Fence::Lost {
                 return None;
@@ -258,6 +307,7 @@ impl Path {
                     .unwrap_or_else(|_| Err(io::Error::other("the target does not answer the login"))),
             };
             is_patient = allmend_env::now() - began >= FIRST_LOGIN_MAX;
+            let is_refused = outcome.as_ref().is_err_and(|error| error.kind() == UNAUTHORIZED);
             match outcome.map_err(|error| error.to_string()) {
                 Ok(link) => return link,
                 Err(error) if error == reported => {}
@@ -270,8 +320,11 @@ impl Path {
             self.state.set(State::Down);
             self.doubts.borrow_mut().drain_at = Instant::ZERO;
             session.update();
-            let is_spare = session.has_alternative_to(self);
-            pause = (pause * 2).min(if is_spare { SPARE_RECONNECT_PAUSE_MAX } else { RECONNECT_PAUSE_MAX });
+            pause = match (is_refused, session.has_alternative_to(self)) {
+                (true, _) => (pause * 2).clamp(REFUSED_PAUSE_MIN, RESPITE_MAX),
+                (false, true) => (pause * 2).min(UNHURRIED_RECONNECT_PAUSE_MAX),
+                (false, false) => (pause * 2).min(RECONNECT_PAUSE_MAX),
+            };
         }
     }
 
@@ -279,18 +332,26 @@ impl Path {
     async fn log_in(self: &Rc<Self>, session: &Rc<Session>) -> io::Result<Option<Link>> {
         let mut link = self.portal.log_in().await?;
         // Another disk at the same address has no fence against us, and must not get our writes. Only those
-        // who can log in to the disk know its serial number, so nobody else can pass for it either.
-        if let Some((lun, serial)) = session.identity.get()
-            && !serial.is_empty()
-            && link.ask(*lun, &probe::serial_request()).await? != serial
-        {
-            return Err(io::Error::other(
-                "what is served there now is not the same disk; bring that one back",
-            ));
+        // who can log in to the disk know its name, so nobody else can pass for it either.
+        let mut controller = None;
+        if let Some((lun, expected)) = session.identity.get() {
+            let found = link.identify(*lun).await?;
+            if !expected.is_same_lun(&found) {
+                // A controller that is starting may not have its LUNs yet.
+                let is_its_target = |port: &TargetPort| port.target == link.port.target;
+                let is_starting = !found.has_lun
+                    && session.all_paths().iter().any(|path| path.port.borrow().iter().any(is_its_target));
+                self.stranger.replace((!is_starting).then_some(found));
+                return Err(io::Error::other(
+                    "what is served there now is not the same disk; bring that one back",
+                ));
+            }
+            controller = found.controller;
         }
         if !self.claim_port(session, &link)? {
             return Ok(None);
         }
+        self.controller.set(controller);
         if session.fence.get() == Fence::ReliedOn
             && !keys::is_fence(&link.ask(session.lun(), &keys::read_reservation()).await?)
         {
@@ -301,13 +362,12 @@ impl Path {
         Ok(Some(link))
     }
 
-    /// Makes sure that `link` has reached this path's portal group. If it has reached another, its address
-    /// goes to that group's path. False if this path had no group yet, and so has nothing left.
+    /// Makes sure that `link` has reached this path's target port. If it has reached another, its address
+    /// goes to that port's path. False if this path had no port yet, and so has nothing left.
     fn claim_port(self: &Rc<Self>, session: &Rc<Session>, link: &Link) -> io::Result<bool> {
         let is_new = self.port.borrow().is_none();
-        match session.path_to(&link.port) {
-            Some(owner) if Rc::ptr_eq(&owner, self) => return Ok(true),
-            None if is_new => {
+        match session.path_to(&link.port, self).or_else(|| is_new.then(|| self.clone())) {
+            Some(owner) if Rc::ptr_eq(&owner, self) => {
                 self.port.replace(Some(link.port.clone()));
                 return Ok(true);
             }
@@ -315,10 +375,22 @@ impl Path {
             None => session.add_path(self.portal.sibling(link.address), Some(link.port.clone()), None),
         }
         if !is_new {
-            return Err(io::Error::other(format!("portal group {} answers there now", link.port.group)));
+            let group = link.port.group;
+            return Err(io::Error::other(format!(
+                "another target port, in portal group {group}, answers there now"
+            )));
         }
-        session.paths.borrow_mut().retain(|path| !Rc::ptr_eq(path, self));
+        session.forget_path(self);
         session.update();
         Ok(false)
+    }
+}
+
+/// Waits for `pause`, but not for so long that the node's heartbeat would be missed.
+async fn stay_away(session: &Session, pause: Duration) {
+    sleep(pause.min(RESPITE_MAX_ON_THE_ONLY_PATH)).await;
+    if let Some(rest) = pause.min(RESPITE_MAX).checked_sub(RESPITE_MAX_ON_THE_ONLY_PATH) {
+        let is_needed = || !session.paths.borrow().iter().any(|path| session.is_carrier(path));
+        let _ = allmend_env::timeout(rest, session.until(is_needed)).await;
     }
 }

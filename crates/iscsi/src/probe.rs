@@ -4,6 +4,7 @@ use std::cell::Cell;
 
 use bytes::Bytes;
 
+use crate::identity::Identity;
 use crate::queue::{Lane, Request};
 use crate::session::Session;
 use crate::wire::framing::SEGMENT_BYTES_MAX;
@@ -48,17 +49,12 @@ async fn inquire(session: &Session, lun: u64) -> Result<Bytes> {
     ask(session, lun, Cdb::new(op::INQUIRY, 0).with(3, 2, 36), 36).await
 }
 
-pub(crate) fn serial_request() -> Request {
-    const SERIAL_PAGE: u64 = 0x80;
-    Request::reading(Cdb::new(op::INQUIRY, 1).with(2, 1, SERIAL_PAGE).with(3, 2, 255), 255)
-}
-
 pub(crate) async fn read_capacity(session: &Session, lun: u64) -> Result<u64> {
     let cdb = Cdb::new(op::SERVICE_ACTION_IN, action::READ_CAPACITY_16).with(10, 4, 32);
     let capacity = ask(session, lun, cdb, 32).await?;
     let sector_bytes = number(&capacity, 8, 4);
     if sector_bytes != SECTOR_BYTES as u64 {
-        return Err(Error::Protocol(format!("its sectors have {sector_bytes} bytes; use a LUN with 512")));
+        return Err(Error::SectorSize(sector_bytes));
     }
     Ok(number(&capacity, 0, 8).saturating_add(1).saturating_mul(sector_bytes))
 }
@@ -70,11 +66,11 @@ pub(crate) async fn identify(session: &Session, lun: Option<u16>) -> Result<()> 
         Some(lun) => encode_lun(lun),
         None => only_disk(session).await?,
     };
-    let serial = match session.submit(lun, Lane::Urgent, serial_request()).await.result {
-        Err(Error::Rejected(_)) => Bytes::new(),
-        other => other?,
+    let ask = async |request| match session.submit(lun, Lane::Urgent, request).await.result {
+        Err(Error::Rejected(_)) => Ok(Bytes::new()),
+        other => other,
     };
-    let _ = session.identity.set((lun, serial));
+    session.adopt(lun, Identity::read(ask).await?);
     Ok(())
 }
 

@@ -120,6 +120,7 @@ impl Path {
 enum Step {
     Admit(Rc<Path>),
     Drain(Rc<Path>),
+    Retire(Rc<Path>),
     Unregister(Rc<Path>),
 }
 
@@ -141,6 +142,7 @@ impl Registrar {
             let outcome = match registrar.next_step() {
                 Some(Step::Admit(path)) => registrar.admit(&path).await,
                 Some(Step::Drain(path)) => registrar.drain(&path).await,
+                Some(Step::Retire(path)) => session.retire(&path, key).await,
                 Some(Step::Unregister(path)) => registrar.unregister(&path).await,
                 None => {
                     registrar.idle().await;
@@ -173,7 +175,7 @@ impl Registrar {
             let doubts = path.doubts.borrow();
             let is_wanted_gone = !doubts.commands.is_empty()
                 || path.was_seen_draining.get()
-                || (is_leaving && path.may_be_registered());
+                || ((is_leaving || path.is_surplus.get()) && path.may_be_registered());
             // In standby a path cannot be vetted, and so cannot go on with its drain. Its key must go even with nothing
             // in doubt, since a fencer that found it would reset the unit.
             let is_stuck = path.is_draining() && !path.access.get().is_active();
@@ -182,9 +184,12 @@ impl Registrar {
         };
         let is_working =
             |path: &Path| path.is_up() && path.is_admitted() && path.access.get() != Access::Unavailable;
-        let drainer = find(&|path| is_working(path) && may_preempt(path));
+        let drainer = find(&|path| is_working(path) && may_preempt(path) && !path.is_surplus.get());
         if let Some(path) = drainer.filter(|_| find(&must_go).is_some()) {
             return Some(Step::Drain(path));
+        }
+        if let Some(path) = find(&|path| self.session.can_retire(path)) {
+            return Some(Step::Retire(path));
         }
         let working = find(&is_working);
         match working {

@@ -47,12 +47,11 @@ pub(crate) fn read_full_status() -> Request {
 pub(crate) async fn end_sessions(session: &Session, unit: &Unit, status: &[u8], victim: u64) {
     let retry_for = if unit.preemption_waits { Duration::ZERO } else { session.resets.command_timeout.get() };
     let (listed, mut logins) = (parse(status), Vec::new());
-    for path in session.paths.borrow().iter() {
-        // Our own registrations tell which target port each of our portals leads to.
+    for path in session.all_paths() {
+        // If a portal does not say which target port it leads to, our own registration there does.
         let own = listed.iter().find(|nexus| nexus.isid == path.portal.isid());
-        let leads_to = |nexus: &ListedNexus| {
-            own.is_none_or(|own| own.relative_target_port == nexus.relative_target_port)
-        };
+        let port = own.map(|own| own.relative_target_port).or(path.relative_port().map(u64::from));
+        let leads_to = |nexus: &ListedNexus| port.is_none_or(|port| port == nexus.relative_target_port);
         for nexus in listed.iter().filter(|nexus| keys::family(nexus.key) == victim && leads_to(nexus)) {
             let portal = path.portal.posing_as(nexus.initiator_name.clone(), nexus.isid);
             logins.push(spawn(end_session(portal, retry_for)));
@@ -88,7 +87,7 @@ async fn end_session(portal: Portal, retry_for: Duration) {
 ///
 /// The login ends that path's commands, so a fencer who later finds only the other paths misses no write.
 pub(crate) async fn unregister_one(session: &Session, status: &[u8], dead: u64) -> bool {
-    let (listed, paths) = (parse(status), session.paths.borrow().clone());
+    let (listed, paths) = (parse(status), session.all_paths());
     // The reservation would go with the last registration.
     for nexus in listed.iter().filter(|nexus| keys::family(nexus.key) == dead && listed.len() > 1) {
         // At any other controller that name has no registration, and the command is refused.

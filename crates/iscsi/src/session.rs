@@ -17,6 +17,8 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 
 use crate::alua::Access;
+use crate::choice::Choice;
+use crate::identity::Identity;
 use crate::path::Path;
 use crate::queue::{Command, Effect, Lane, Reply, Request};
 use crate::registrar::Standing;
@@ -25,6 +27,8 @@ use crate::wire::scsi::{Sense, sense_key, status};
 use crate::{Error, Stats, keys};
 
 const BUSY_PAUSE: Duration = Duration::from_millis(5);
+/// That pause doubles while the disk keeps turning a command away, up to 320 ms. A heartbeat can wait so long.
+const BUSY_DOUBLINGS_MAX: u32 = 6;
 const NOT_READY_PAUSE: Duration = Duration::from_millis(100);
 /// An I/O error is final after this many attempts, which take about an eighth of a second.
 const FAILURES_MAX: u32 = 7;
@@ -45,8 +49,10 @@ pub(crate) enum Fence {
 /// What the handles on a disk share with its paths.
 #[derive(Default)]
 pub(crate) struct Session {
+    /// The paths in use. `choice` has the others.
     pub paths: RefCell<Vec<Rc<Path>>>,
-    /// In the order of their portal groups, and so in the same order on every node.
+    pub choice: Choice,
+    /// In the order of their controllers, and so in the same order on every node.
     carriers: RefCell<Vec<Rc<Path>>>,
     /// The commands that wait for a carrier.
     parked: RefCell<VecDeque<Command>>,
@@ -57,8 +63,8 @@ pub(crate) struct Session {
     pub closed: Cell<bool>,
     /// Rises whenever the disk may have lost its cache.
     pub epoch: Cell<u64>,
-    /// The LUN and its serial number, which is empty if it has none.
-    pub identity: OnceCell<(u64, Bytes)>,
+    /// The LUN's number, and what the first portal to answer said of it.
+    pub identity: OnceCell<(u64, Identity)>,
     pub fence: Cell<Fence>,
     pub standing: RefCell<Standing>,
     pub witnesses: RefCell<Vec<Weak<Witness>>>,
@@ -116,8 +122,9 @@ impl Session {
         self.identity.get().map_or(0, |&(lun, _)| lun)
     }
 
+    /// Spares count, since they can take over.
     pub fn has_several_paths(&self) -> bool {
-        self.paths.borrow().len() > 1
+        self.paths.borrow().len() + self.choice.spares.borrow().len() > 1
     }
 
     pub fn is_carrier(&self, path: &Rc<Path>) -> bool {
@@ -191,12 +198,13 @@ impl Session {
                 && path.is_up()
                 && path.access.get().is_active()
                 && may_write
+                && !path.is_surplus.get()
                 && path.vetting.has_passed()
         };
         let best = paths.iter().filter(is_usable).map(|path| path.access.get()).min();
         let mut carriers: Vec<_> =
             paths.iter().filter(is_usable).filter(|path| Some(path.access.get()) == best).cloned().collect();
-        carriers.sort_by_key(|path| path.port.borrow().clone());
+        carriers.sort_by_key(|path| (path.controller.get(), path.port.borrow().clone()));
         let former = self.carriers.replace(carriers);
 
         let mut waiting = self.parked.take();
@@ -206,7 +214,7 @@ impl Session {
             waiting.extend(path.queue.borrow_mut().take_if(|command| command.only_in_login.is_none()));
         }
         if self.has_given_up() {
-            for path in &paths {
+            for path in self.all_paths() {
                 waiting.extend(path.queue.borrow_mut().take_if(|command| self.refusal(command).is_some()));
                 waiting.extend(path.doubts.take().commands);
                 path.work.notify_one();
@@ -243,10 +251,11 @@ impl Session {
                 return command.finish(Ok(data));
             }
             (status::RESERVATION_CONFLICT, _) => return self.meet_conflict(path, command),
-            (status::BUSY | status::TASK_SET_FULL, _) => BUSY_PAUSE,
+            (status::TASK_SET_FULL, _) => BUSY_PAUSE,
+            (status::BUSY, _) => back_off(&mut command),
             (status::TASK_ABORTED, _) | (_, sense_key::ABORTED_COMMAND) => {
                 command.reissued = true;
-                BUSY_PAUSE
+                back_off(&mut command)
             }
             (_, sense_key::UNIT_ATTENTION) => {
                 self.epoch.update(|epoch| epoch + u64::from(sense.is_reset()));
@@ -311,6 +320,12 @@ impl Session {
         }
         self.reissue(path, command);
     }
+}
+
+fn back_off(command: &mut Command) -> Duration {
+    let pause = BUSY_PAUSE * (1 << command.deferrals);
+    command.deferrals = BUSY_DOUBLINGS_MAX.min(command.deferrals + 1);
+    pause
 }
 
 /// Where in a queue a command goes. One that has had its turn once goes first.

@@ -14,7 +14,7 @@ use crate::{keys, reinstate};
 impl Session {
     /// Rises at each login of any path.
     pub fn logins(&self) -> u64 {
-        self.paths.borrow().iter().map(|path| path.logins.get()).sum()
+        self.all_paths().iter().map(|path| path.logins.get()).sum()
     }
 
     /// Learns from a list of the keys that was asked for after this many `logins`.
@@ -29,9 +29,9 @@ impl Session {
         }
     }
 
-    /// Every node is taken to have as many paths as this one.
+    /// Another node may use any of the target ports, so the spares count too.
     pub fn is_on_every_path(&self, listed: &[u64], key: u64) -> bool {
-        listed.iter().filter(|listed| **listed == key).count() >= self.paths.borrow().len()
+        listed.iter().filter(|listed| **listed == key).count() >= self.all_paths().len()
     }
 
     /// Whether some controller that holds `key` cannot have given it back. `status` answers READ FULL STATUS.

@@ -18,11 +18,12 @@ use allmend_iscsi::wire::scsi::Sense;
 use allmend_iscsi::wire::text::Keys;
 use allmend_iscsi::wire::violation;
 use bytes::Bytes;
-use futures::future::{AbortHandle, Abortable, LocalBoxFuture};
+use futures::future::{AbortHandle, Abortable, LocalBoxFuture, Shared, join_all};
 use futures::stream::{Aborted, FuturesUnordered};
 use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashMap;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::sync::oneshot;
 
 use crate::answers::Answers;
 use crate::controller::{self, Controller, ControllerState};
@@ -70,6 +71,8 @@ struct Connection {
     running: FuturesUnordered<Abortable<LocalBoxFuture<'static, (Header, Outcome)>>>,
     /// The means to abort each of those, by task tag.
     aborts: FxHashMap<u32, AbortHandle>,
+    /// The end of each HEAD OF QUEUE command that later ones must wait for.
+    heads: Vec<Shared<oneshot::Receiver<()>>>,
     logged_out: bool,
 }
 
@@ -109,6 +112,7 @@ pub(crate) async fn serve(
         transfers: FxHashMap::default(),
         running: FuturesUnordered::new(),
         aborts: FxHashMap::default(),
+        heads: Vec::new(),
         logged_out: false,
     };
     let hung_up = async {
@@ -123,8 +127,9 @@ pub(crate) async fn serve(
         result = connection.run(&mut inbox, &mut reader, &mut writer) => result,
     };
     connection.session.iter().for_each(|session| session.ended.set(true));
-    if result.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::InvalidData) {
-        // The answer to a logout, or the reject that says what was wrong.
+    let is_announced = result.is_err() && connection.announce_drop();
+    if is_announced || result.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::InvalidData) {
+        // That message, the answer to a logout, or the reject that says what was wrong.
         let _ = timeout(FAREWELL_TIMEOUT, connection.answers.outbox.send_all(&mut writer)).await;
     }
     result.unwrap_or_else(complain);
@@ -187,6 +192,18 @@ impl Connection {
         }
     }
 
+    /// Says that the connection is about to be dropped, if the faults call for that.
+    fn announce_drop(&mut self) -> bool {
+        const DROPPING_THE_SESSION: u8 = 3;
+        let faults = self.target.faults();
+        if faults.announces_drops {
+            let message = Header::new(opcode::ASYNC_MESSAGE).with_task_tag(NO_TAG);
+            let message = message.with_event(DROPPING_THE_SESSION).with_time_to_wait_s(faults.time_to_wait_s);
+            self.answer(message, Bytes::new());
+        }
+        faults.announces_drops
+    }
+
     fn has_room(&self) -> bool {
         self.answers.outbox.len() < BACKLOG_BYTES_MAX
     }
@@ -221,7 +238,9 @@ impl Connection {
             (opcode::NOP_OUT, _) => self.answer(answer(opcode::NOP_IN).with_transfer_tag(NO_TAG), data),
             (opcode::TEXT_REQUEST, _) => {
                 let mut keys = Keys::default();
-                if matches!(Keys::parse(&data).get("SendTargets"), Some("All" | "" | TARGET_NAME)) {
+                if session.is_some() && self.target.faults().lists_portals_only_in_discovery {
+                    keys.push("SendTargets", "Reject");
+                } else if matches!(Keys::parse(&data).get("SendTargets"), Some("All" | "" | TARGET_NAME)) {
                     keys.push("TargetName", TARGET_NAME);
                     self.portals().for_each(|portal| _ = keys.push("TargetAddress", portal));
                 }
@@ -242,7 +261,7 @@ impl Connection {
             if address.ip().is_unspecified() {
                 address.set_ip(self.addresses.local.ip());
             }
-            format!("{address},{}", controller::tag(index))
+            format!("{address},{}", controller::portal_group(index, &self.target.faults()))
         })
     }
 
@@ -306,7 +325,17 @@ impl Connection {
     }
 
     fn start(&mut self, task: Task, command: Header, data: Bytes) {
-        self.launch(command, task.execute(data));
+        if !task.honours_head_of_queue() {
+            return self.launch(command, task.execute(data));
+        }
+        self.heads.retain(|end| end.clone().now_or_never().is_none());
+        if command.flags() & flag::HEAD_OF_QUEUE == flag::HEAD_OF_QUEUE {
+            let (running, end) = oneshot::channel();
+            self.heads.push(end.shared());
+            self.launch(command, task.execute(data).inspect(|_| drop(running)));
+        } else {
+            self.launch(command, join_all(self.heads.clone()).then(|_| task.execute(data)));
+        }
     }
 
     fn launch(&mut self, request: Header, work: impl Future<Output = Outcome> + 'static) {

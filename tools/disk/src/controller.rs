@@ -1,5 +1,5 @@
-//! The array's controllers. Each is a portal group and a target port group of its own, with its own sessions
-//! and registrations. They share the medium, its cache and the reservation.
+//! The array's controllers. Each is a target port, with its own sessions and registrations, and unless the faults
+//! say otherwise a portal group and an ALUA group too. They share the medium, its cache and the reservation.
 
 use std::net::SocketAddr;
 use std::sync::atomic::{AtomicU8, Ordering::SeqCst};
@@ -7,6 +7,8 @@ use std::time::Duration;
 
 use allmend_iscsi::wire::scsi::{Cdb, Sense, access_state, op};
 use serde::{Deserialize, Serialize};
+
+use crate::Faults;
 
 /// How often a hung controller's connections look whether it has come round.
 pub(crate) const HANG_POLL: Duration = Duration::from_millis(10);
@@ -86,7 +88,16 @@ impl Controller {
     }
 }
 
-/// A controller's portal group tag, which is also the number of its target port and of that port's group.
+/// The number of a controller's target port.
 pub(crate) fn tag(controller: usize) -> u16 {
     controller as u16 + 1
+}
+
+pub(crate) fn portal_group(controller: usize, faults: &Faults) -> u16 {
+    if faults.one_portal_group { 1 } else { tag(controller) }
+}
+
+/// The ALUA group of a controller's target port.
+pub(crate) fn port_group(controller: usize, faults: &Faults) -> u16 {
+    controller as u16 / faults.portals_per_port_group + 1
 }

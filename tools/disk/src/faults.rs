@@ -3,6 +3,7 @@
 //! Save for I/O errors and flipped bits, each is something that a correct array may do.
 
 use std::cell::RefCell;
+use std::num::NonZeroU16;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -77,6 +78,32 @@ pub struct Faults {
     // Off, since it weakens the fence. Turn it on to test what nodes do about that. See
     // `journal/bugs/lio-preempts-without-waiting.md`.
     pub preempts_like_lio: bool,
+    /// Every portal has the portal group tag 1, as on SCST. Only their target ports' numbers tell them apart.
+    // This and the following, down to `sector_bytes`, are ways of real arrays. Off, since most arrays have few of
+    // them. Turn them on after changing how paths log in or are chosen. See `journal/decisions/ways-of-real-arrays.md`.
+    pub one_portal_group: bool,
+    /// So many portals in a row are in one ALUA group, as the ports of one controller are.
+    pub portals_per_port_group: NonZeroU16,
+    /// These controllers say that they serve another LUN.
+    pub other_lun_at: Vec<usize>,
+    /// A command waits until its connection's earlier HEAD OF QUEUE commands have ended, as on SCST.
+    pub honours_head_of_queue: bool,
+    /// CHAP challenges are written in base64.
+    pub base64_challenges: bool,
+    /// Every login is refused, as if its secret were wrong.
+    pub refuses_secrets: bool,
+    /// The disk proposes keys of its own in a login, and refuses an initiator that does not answer them.
+    pub proposes_keys: bool,
+    /// Only a discovery session is told of the portals.
+    pub lists_portals_only_in_discovery: bool,
+    /// Initiators are asked to wait this long before they log in again, if a connection breaks.
+    pub time_to_wait_s: u16,
+    /// That time is named in a message before the disk drops a connection, instead of at the login.
+    pub announces_drops: bool,
+    /// Reads and writes that take effect, and are answered with ABORTED COMMAND.
+    pub aborted_command_rate: f64,
+    /// The size of a sector, as READ CAPACITY gives it. The medium's stay as they are.
+    pub sector_bytes: u32,
     /// There is room for this many registrations.
     pub registrations_max: u32,
 }
@@ -134,6 +161,18 @@ impl Default for Faults {
             refuses_resets: false,
             refuses_preemptions: false,
             preempts_like_lio: false,
+            one_portal_group: false,
+            portals_per_port_group: NonZeroU16::MIN,
+            other_lun_at: Vec::new(),
+            honours_head_of_queue: false,
+            base64_challenges: false,
+            refuses_secrets: false,
+            proposes_keys: false,
+            lists_portals_only_in_discovery: false,
+            time_to_wait_s: 0,
+            announces_drops: false,
+            aborted_command_rate: 0.0,
+            sector_bytes: SECTOR as u32,
             registrations_max: crate::reservations::REGISTRATIONS_MAX,
         }
     }
@@ -151,6 +190,23 @@ impl Faults {
             spike_ms: 50,
             lost_answer_rate: 0.0005,
             ..Faults::default()
+        }
+    }
+
+    /// These faults, with some of the ways in which real arrays differ. The `seed` alone decides which.
+    #[must_use]
+    pub fn with_quirks(self, seed: u64) -> Faults {
+        let dice = Dice::new(seed);
+        Faults {
+            one_portal_group: dice.chance(0.5),
+            honours_head_of_queue: dice.chance(0.5),
+            base64_challenges: dice.chance(0.5),
+            proposes_keys: dice.chance(0.5),
+            lists_portals_only_in_discovery: dice.chance(0.5),
+            time_to_wait_s: dice.up_to(2) as u16,
+            announces_drops: dice.chance(0.5),
+            aborted_command_rate: dice.up_to(1) as f64 * 0.005,
+            ..self
         }
     }
 

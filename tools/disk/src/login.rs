@@ -2,6 +2,7 @@
 
 use std::io;
 
+use allmend_iscsi::wire::chap::Challenge;
 use allmend_iscsi::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
 use allmend_iscsi::wire::pdu::{Header, Pdu, flag, opcode, stage};
 use allmend_iscsi::wire::text::{Keys, Limits, TEXT_BYTES_MAX};
@@ -12,7 +13,7 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use crate::connection::QUEUE_DEPTH;
 use crate::reservations::Port;
 use crate::target::Target;
-use crate::{TARGET_NAME, controller};
+use crate::{Faults, TARGET_NAME, controller};
 
 const NAME_BYTES_MAX: usize = 223;
 
@@ -31,11 +32,14 @@ struct Refusal(u16, &'static str);
 const MALFORMED: Refusal = Refusal(0x0200, "a malformed login");
 const NOT_AUTHENTICATED: Refusal = Refusal(0x0201, "a login without the right CHAP user and secret");
 
+/// What the disk proposes under [`Faults::proposes_keys`].
+const PROPOSALS: [(&str, &str); 2] = [("TaskReporting", "FastAbort,RFC3720"), ("X-org.allmend.Quirk", "Yes")];
+
 /// How far CHAP has come.
 enum Authentication {
     Required,
     Chosen,
-    Challenged { id: u8, challenge: Vec<u8> },
+    Challenged(Challenge),
     Done,
 }
 
@@ -48,6 +52,9 @@ struct Login<'a> {
     limits: Limits,
     /// Whether this end has said how large a segment it accepts.
     declared_limit: bool,
+    /// Whether it has made its [`PROPOSALS`], and has had no answer yet.
+    awaits_answers: bool,
+    faults: Faults,
 }
 
 /// Takes a new connection through its login.
@@ -66,6 +73,8 @@ pub(crate) async fn admit(
         identity: None,
         limits: Limits::default(),
         declared_limit: false,
+        awaits_answers: false,
+        faults: target.faults(),
     };
     let (mut outbox, mut text, mut stat_sn) = (Outbox::default(), Vec::new(), 0u32);
     loop {
@@ -126,7 +135,7 @@ impl Login<'_> {
         let keys = Keys::parse(&std::mem::take(text));
         if self.identity.is_none() {
             self.identity = Some(identify(&keys, request.isid(), self.controller)?);
-            answer.push("TargetPortalGroupTag", controller::tag(self.controller));
+            answer.push("TargetPortalGroupTag", controller::portal_group(self.controller, &self.faults));
             if self.target.is_private {
                 answer.push("TargetAlias", chap::PRIVATE_ALIAS);
             }
@@ -134,15 +143,25 @@ impl Login<'_> {
         if present == stage::SECURITY {
             self.authenticate(&keys, &mut answer)?;
         }
-        let authenticated = matches!(self.authentication, Authentication::Done);
-        if present == stage::OPERATIONAL && !authenticated {
+        let is_exempt =
+            self.target.is_chap_optional && matches!(self.authentication, Authentication::Required);
+        let authenticated = is_exempt || matches!(self.authentication, Authentication::Done);
+        if self.faults.refuses_secrets || (present == stage::OPERATIONAL && !authenticated) {
             return Err(NOT_AUTHENTICATED);
         }
+        if self.awaits_answers && PROPOSALS.iter().any(|(key, _)| keys.get(key).is_none()) {
+            return Err(Refusal(0x0207, "a login that leaves a proposal unanswered"));
+        }
         self.negotiate(&keys, &mut answer);
+        self.awaits_answers = false;
         if present == stage::OPERATIONAL && !std::mem::replace(&mut self.declared_limit, true) {
             answer.push("MaxRecvDataSegmentLength", SEGMENT_BYTES_MAX);
+            if self.faults.proposes_keys {
+                PROPOSALS.iter().for_each(|(key, value)| _ = answer.push(key, value));
+                self.awaits_answers = true;
+            }
         }
-        Ok((answer, (moving && authenticated).then_some(next)))
+        Ok((answer, (moving && authenticated && !self.awaits_answers).then_some(next)))
     }
 
     fn authenticate(&mut self, keys: &Keys, answer: &mut Keys) -> Result<(), Refusal> {
@@ -153,26 +172,29 @@ impl Login<'_> {
                 answer.push("AuthMethod", "None");
                 Authentication::Done
             }
+            (Authentication::Required, _)
+                if self.target.is_chap_optional
+                    && keys.get("AuthMethod").is_some_and(|list| list.starts_with("None")) =>
+            {
+                answer.push("AuthMethod", "None");
+                Authentication::Done
+            }
             (Authentication::Required, _) if offers("AuthMethod", "CHAP") => {
                 answer.push("AuthMethod", "CHAP");
                 Authentication::Chosen
             }
             (Authentication::Chosen, _) if offers("CHAP_A", chap::MD5) => {
-                let id = allmend_env::random() as u8;
-                let challenge = [allmend_env::random(), allmend_env::random()].map(u64::to_le_bytes).concat();
-                answer
-                    .push("CHAP_A", chap::MD5)
-                    .push("CHAP_I", id)
-                    .push("CHAP_C", chap::encode_binary(&challenge));
-                Authentication::Challenged { id, challenge }
+                answer.push("CHAP_A", chap::MD5);
+                let make =
+                    if self.faults.base64_challenges { Challenge::make_in_base64 } else { Challenge::make };
+                Authentication::Challenged(make(answer))
             }
-            // We have no second secret, so an initiator that challenges us in turn is refused.
-            (Authentication::Challenged { id, challenge }, Some(user))
-                if keys.get("CHAP_N") == Some(&user.user)
-                    && keys.get("CHAP_C").is_none()
-                    && keys.get("CHAP_R").and_then(chap::decode_binary)
-                        == Some(user.respond(*id, challenge).into()) =>
-            {
+            (Authentication::Challenged(ours), Some(chap)) if ours.is_met(&chap.initiator, keys) => {
+                // Without a second secret we prove nothing, and the initiator decides whether to go on.
+                if let Some(disk) = chap.target.as_ref().filter(|_| keys.get("CHAP_C").is_some()) {
+                    let theirs = Challenge::parse(keys).filter(|theirs| theirs != ours);
+                    theirs.ok_or(NOT_AUTHENTICATED)?.respond(disk, answer);
+                }
                 Authentication::Done
             }
             _ => return Err(NOT_AUTHENTICATED),
@@ -185,7 +207,8 @@ impl Login<'_> {
         for (key, value) in keys.iter() {
             match key {
                 "InitiatorName" | "InitiatorAlias" | "TargetName" | "SessionType" | "AuthMethod" => continue,
-                "MaxRecvDataSegmentLength" | "CHAP_A" | "CHAP_N" | "CHAP_R" => continue,
+                "MaxRecvDataSegmentLength" | "CHAP_A" | "CHAP_N" | "CHAP_R" | "CHAP_I" | "CHAP_C" => continue,
+                _ if self.awaits_answers && PROPOSALS.iter().any(|proposal| proposal.0 == key) => continue,
                 "HeaderDigest" | "DataDigest" => {
                     let known = value.split(',').find(|digest| ["CRC32C", "None"].contains(digest));
                     answer.push(key, known.unwrap_or("Reject"))
@@ -195,7 +218,10 @@ impl Login<'_> {
                 "IFMarker" | "OFMarker" => answer.push(key, "No"),
                 "MaxConnections" | "MaxOutstandingR2T" => answer.push(key, 1),
                 "ErrorRecoveryLevel" | "DefaultTime2Retain" => answer.push(key, 0),
-                "DefaultTime2Wait" => answer.push(key, keys.number(key).unwrap_or(0)),
+                "DefaultTime2Wait" => {
+                    let least = if self.faults.announces_drops { 0 } else { self.faults.time_to_wait_s };
+                    answer.push(key, keys.number(key).unwrap_or(0).max(least.into()))
+                }
                 "MaxBurstLength" => answer.push(key, self.limits.burst_bytes),
                 "FirstBurstLength" => {
                     answer.push(key, self.limits.first_burst_bytes.min(self.limits.burst_bytes))

@@ -39,8 +39,10 @@ pub struct Settings {
     pub size_bytes: Option<u64>,
     /// Where to listen. Each address is a controller. Port 0 picks a free one.
     pub listen: Vec<SocketAddr>,
-    /// The secret that initiators must know.
+    /// The secret that initiators must know, and the one with which the disk proves itself.
     pub chap: Option<Chap>,
+    /// On a private disk, also admit initiators that have no secret.
+    pub chap_optional: bool,
     /// Admit only programs on this machine that root or this user runs.
     pub private: bool,
     /// The faults to begin with.
@@ -57,6 +59,7 @@ impl Settings {
             size_bytes: Some(size_bytes),
             listen: vec![(Ipv4Addr::LOCALHOST, 0).into()],
             chap: None,
+            chap_optional: false,
             private: false,
             faults: Faults::default(),
             seed: 0,
@@ -81,7 +84,7 @@ struct Listeners {
 impl Server {
     /// Opens or makes the disk, and returns once it accepts connections.
     pub fn start(settings: Settings) -> io::Result<Server> {
-        let Settings { dir, size_bytes, listen, chap, private, faults, seed } = settings;
+        let Settings { dir, size_bytes, listen, chap, chap_optional, private, faults, seed } = settings;
         let connections_max = CONNECTIONS_MAX.min(raise_descriptor_limit() / DESCRIPTORS_EACH);
         let store = FileStore::open(&dir, size_bytes).map_err(|error| {
             io::Error::new(error.kind(), format!("cannot use {}: {error}", dir.display()))
@@ -90,6 +93,7 @@ impl Server {
         let addresses = portals.iter().map(TcpListener::local_addr).collect::<io::Result<Vec<_>>>()?;
         let mut target = Target::new(Arc::new(store), &addresses, chap, faults, seed)?;
         target.is_private = private;
+        target.is_chap_optional = private && chap_optional;
         let target = Arc::new(target);
         let listeners =
             Arc::new(Listeners { portals, control: control::listen(&dir)?, closed: false.into() });

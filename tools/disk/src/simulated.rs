@@ -9,7 +9,7 @@ use std::time::Duration;
 use allmend_env::net::Listener;
 use allmend_env::sim::Host;
 use allmend_iscsi::wire::scsi::action;
-use allmend_iscsi::{ReservationKind, Url};
+use allmend_iscsi::{Chap, ReservationKind, Url};
 
 use crate::connection::{self, Addresses};
 use crate::medium::Depth;
@@ -47,9 +47,14 @@ impl SimDisk {
 
     /// The same, through `count` controllers.
     pub fn with_controllers(host: Host, capacity_bytes: u64, count: u16) -> SimDisk {
+        SimDisk::with_secrets(host, capacity_bytes, count, None)
+    }
+
+    /// The same, with the secrets of its logins.
+    pub fn with_secrets(host: Host, capacity_bytes: u64, count: u16, chap: Option<Chap>) -> SimDisk {
         let portals: Vec<_> = (PORT..PORT + count).map(|port| SocketAddr::new(host.ip(), port)).collect();
         let store = Arc::new(MemoryStore::new(capacity_bytes, allmend_env::random()));
-        let target = boot(host, &portals, &store, Faults::default());
+        let target = boot(host, &portals, &store, chap, Faults::default());
         let life = RefCell::new(Life { target, earlier: Counters::default(), lost_sectors: 0 });
         let disk = SimDisk(Rc::new(Inner { host, portals, store, life }));
         disk.listen();
@@ -212,7 +217,7 @@ impl SimDisk {
         let mut life = self.0.life.borrow_mut();
         life.earlier += &report.total;
         life.lost_sectors += report.volatile_sectors;
-        life.target = boot(self.0.host, &self.0.portals, &self.0.store, faults);
+        life.target = boot(self.0.host, &self.0.portals, &self.0.store, life.target.chap.clone(), faults);
     }
 
     fn listen(&self) {
@@ -235,7 +240,13 @@ impl SimDisk {
     }
 }
 
-fn boot(host: Host, portals: &[SocketAddr], store: &Arc<MemoryStore>, faults: Faults) -> Arc<Target> {
-    let target = host.enter(|| Target::new(store.clone(), portals, None, faults, allmend_env::random()));
+fn boot(
+    host: Host,
+    portals: &[SocketAddr],
+    store: &Arc<MemoryStore>,
+    chap: Option<Chap>,
+    faults: Faults,
+) -> Arc<Target> {
+    let target = host.enter(|| Target::new(store.clone(), portals, chap, faults, allmend_env::random()));
     Arc::new(target.expect("the disk wrote its own reservations"))
 }

@@ -35,6 +35,8 @@ pub(crate) struct Target {
     pub chap: Option<Chap>,
     /// Whether only root and the user who runs the disk get as far as a login.
     pub is_private: bool,
+    /// Whether an initiator that prefers to log in without the secret may.
+    pub is_chap_optional: bool,
     pub protocol_errors: AtomicU64,
     /// Held through a whole change of reservations, its sync included; `ports` never is.
     changing: Mutex<()>,
@@ -75,6 +77,7 @@ impl Target {
             backend: Arc::default(),
             chap,
             is_private: false,
+            is_chap_optional: false,
             protocol_errors: AtomicU64::new(0),
             changing: Mutex::default(),
             ports: Mutex::new(Ports {

@@ -83,7 +83,7 @@ fn libiscsi_accepts_its_transport() {
 #[test]
 fn libiscsi_logs_in_only_with_the_right_secret() {
     let served =
-        Served::with(|settings| settings.chap = Some(Chap { user: "farm".into(), secret: SECRET.into() }));
+        Served::with(|settings| settings.chap = Some(Chap::parse(&format!("farm:{SECRET}")).unwrap()));
     let inquire = |credentials: &str| run("iscsi-inq", &[&served.url(credentials)]);
     assert!(inquire(&format!("farm%{SECRET}@")).unwrap().contains("ALLMEND"));
     for wrong in ["", "farm%wrong-horse-battery@", &format!("other%{SECRET}@")] {

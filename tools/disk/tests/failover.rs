@@ -6,112 +6,15 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::PathState::{self, Active, Down, Standby, Unregistered};
+use allmend_device::PathState::{Active, Down, Standby, Unregistered};
 use allmend_disk::ControllerState::{self, Dead, Hung, NonOptimized, Optimized, Transitioning};
 use allmend_disk::simulated::SimDisk;
 use allmend_disk::{Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Host};
-use allmend_env::{Task, random, sleep, spawn};
+use allmend_env::{random, sleep, spawn};
 use allmend_iscsi::{Disk, Error, Options, Preempt, Swap, Url};
+use simulation::array::*;
 use simulation::{connect, filled, host, simulate};
-
-const LANES: u64 = 4;
-const LANE_BYTES: usize = 4096;
-const AREA_BYTES: usize = LANES as usize * LANE_BYTES;
-const FENCER: u64 = 1;
-const WRITER: u64 = 2;
-
-const fn ms(count: u64) -> Duration {
-    Duration::from_millis(count)
-}
-
-fn pick<T: Copy>(choices: &[T]) -> T {
-    choices[random() as usize % choices.len()]
-}
-
-fn new_array(controllers: u16, faults: Faults) -> SimDisk {
-    let array = SimDisk::with_controllers(Host::new("disk", [10, 0, 0, 200].into()), 1 << 30, controllers);
-    array.set_faults(faults);
-    array
-}
-
-/// Writes are slow enough to be in flight, and those of a dead controller land for up to `late_ms`.
-fn late_writes(late_ms: u32) -> Faults {
-    Faults {
-        latency_us: 2000,
-        late_writes_ms: late_ms,
-        unabortable_writes: pick(&[false, true]),
-        hangs_hold_writes: true,
-        ..Faults::nasty()
-    }
-}
-
-async fn registered(array: &SimDisk, key: u64) -> Disk {
-    let disk = connect(array).await;
-    disk.register(key).await.unwrap();
-    disk.reserve().await.unwrap();
-    disk.rely_on_reservation();
-    disk
-}
-
-fn states(disk: &Disk) -> Vec<PathState> {
-    let mut paths = disk.stats().paths;
-    paths.sort_by(|left, right| left.portal.cmp(&right.portal));
-    paths.iter().map(|path| path.state).collect()
-}
-
-async fn until(what: &str, is_so: impl Fn() -> bool) {
-    let began = sim::elapsed();
-    while !is_so() {
-        assert!(sim::elapsed() - began < ms(120_000), "waited in vain until {what}");
-        sleep(ms(10)).await;
-    }
-}
-
-/// Lanes that each keep overwriting their own place, and check that it holds what they wrote last.
-struct Load {
-    lanes: Vec<Task<Error>>,
-    longest_wait: Rc<Cell<Duration>>,
-}
-
-impl Load {
-    fn start(array: &SimDisk, disk: &Disk, on: Host) -> Load {
-        Load::start_in(0, array, disk, on)
-    }
-
-    fn start_in(area: u64, array: &SimDisk, disk: &Disk, on: Host) -> Load {
-        let longest_wait = Rc::new(Cell::new(Duration::ZERO));
-        let lane = |number: u64| {
-            let (array, disk, longest_wait) = (array.clone(), disk.clone(), longest_wait.clone());
-            let offset = (area * LANES + number) * LANE_BYTES as u64;
-            on.spawn(async move {
-                for round in 1u64.. {
-                    let (began, new) = (sim::elapsed(), round.to_le_bytes().repeat(LANE_BYTES / 8));
-                    if let Err(error) = disk.write(offset, new.clone().into()).await {
-                        return error;
-                    }
-                    longest_wait.update(|longest| longest.max(sim::elapsed() - began));
-                    sleep(ms(pick(&[0, 0, 0, 30]))).await;
-                    assert!(array.peek(offset, LANE_BYTES) == new, "an old write has landed on a later one");
-                }
-                unreachable!()
-            })
-        };
-        Load { lanes: (0..LANES).map(lane).collect(), longest_wait }
-    }
-
-    fn assert_running(&self) {
-        assert!(!self.lanes.iter().any(Task::is_finished), "a write has failed");
-    }
-}
-
-/// Takes a controller away in some way, brings it back, and leaves no time for the nodes to catch up.
-async fn restart_controller(array: &SimDisk, number: usize) {
-    array.set_controller(number, pick(&[Dead, Dead, Hung, Transitioning, ControllerState::Standby]));
-    sleep(ms(random() % pick(&[20, 300, 3000]))).await;
-    array.set_controller(number, pick(&[Optimized, Optimized, NonOptimized]));
-    sleep(ms(random() % pick(&[20, 300, 1500]))).await;
-}
 
 #[test]
 fn each_controller_may_die_or_hang_in_turn_and_no_write_waits_two_seconds() {
@@ -497,28 +400,26 @@ fn nor_do_they_land_if_its_fencer_has_died_right_after_the_preemption() {
 
 #[test]
 fn on_lio_a_write_that_is_held_behind_a_lost_portal_does_not_undo_a_later_one() {
-    allmend_env::known_bug("lio-preempts-without-waiting", "the older write has won", || {
-        simulate(1, async || {
-            let lio = Faults {
-                preempts_like_lio: true,
-                unabortable_writes: true,
-                late_writes_ms: 1,
-                ..Faults::default()
-            };
-            let slow = SlowRange { offset: 0, bytes: LANE_BYTES as u64, delay_ms: 5000 };
-            let array = new_array(2, Faults { slow_ranges: vec![slow], ..lio.clone() });
-            let disk = registered(&array, WRITER).await.urgent();
+    simulate(1, async || {
+        let lio = Faults {
+            preempts_like_lio: true,
+            unabortable_writes: true,
+            late_writes_ms: 1,
+            ..Faults::default()
+        };
+        let slow = SlowRange { offset: 0, bytes: LANE_BYTES as u64, delay_ms: 5000 };
+        let array = new_array(2, Faults { slow_ranges: vec![slow], ..lio.clone() });
+        let disk = registered(&array, WRITER).await.urgent();
+        sleep(ms(100)).await;
+        let lose_the_portal = async {
             sleep(ms(100)).await;
-            let lose_the_portal = async {
-                sleep(ms(100)).await;
-                array.set_faults(lio);
-                array.set_controller(0, Dead);
-            };
-            futures::future::join(disk.write(0, filled(1, LANE_BYTES)), lose_the_portal).await.0.unwrap();
-            disk.write(0, filled(2, LANE_BYTES)).await.unwrap();
-            sleep(ms(6000)).await;
-            assert!(array.peek(0, LANE_BYTES) == [2; LANE_BYTES], "the older write has won");
-        });
+            array.set_faults(lio);
+            array.set_controller(0, Dead);
+        };
+        futures::future::join(disk.write(0, filled(1, LANE_BYTES)), lose_the_portal).await.0.unwrap();
+        disk.write(0, filled(2, LANE_BYTES)).await.unwrap();
+        sleep(ms(6000)).await;
+        assert!(array.peek(0, LANE_BYTES) == [2; LANE_BYTES], "the older write has won");
     });
 }
 

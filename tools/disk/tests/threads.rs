@@ -136,7 +136,7 @@ fn a_petabyte_takes_only_the_space_that_is_written_and_keeps_it() {
 #[test]
 fn a_login_needs_the_secret() {
     let dir = TempDir::new_in("/dev/shm").unwrap();
-    let chap = |secret: &str| Some(Chap { user: "farm".to_owned(), secret: secret.into() });
+    let chap = |secret: &str| Some(Chap::parse(&format!("farm:{secret}")).unwrap());
     let server =
         Server::start(Settings { chap: chap("open sesame!"), ..Settings::new(dir.path(), 1 << 20) }).unwrap();
     let log_in = |chap| {

@@ -110,7 +110,8 @@ impl Farm {
 
     pub async fn connect(&self) -> Disk {
         loop {
-            match allmend_iscsi::connect(&self.disk.url(), Options::default()).await {
+            let options = Options { paths: allmend_iscsi::PATHS_MAX, ..Options::default() };
+            match allmend_iscsi::connect(&self.disk.url(), options).await {
                 Ok(disk) => return disk,
                 Err(_) => sleep(ms(100)).await,
             }

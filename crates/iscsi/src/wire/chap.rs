@@ -1,11 +1,16 @@
-//! CHAP (RFC 1994) with MD5, the one login method that every array has.
+//! CHAP (RFC 1994) with MD5, the one login method that every array has. Either end may challenge the other.
 
 use std::fs::File;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::{fmt, io};
 
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD_NO_PAD;
 use md5::{Digest, Md5};
+
+use super::text::Keys;
+use super::violation;
 
 /// The number by which `CHAP_A` names MD5.
 pub const MD5: &str = "5";
@@ -13,53 +18,165 @@ pub const MD5: &str = "5";
 /// The `TargetAlias` by which the stand-in disk says that it needs no secret, as it admits only its owner.
 pub const PRIVATE_ALIAS: &str = "Allmend private disk";
 
+const SECRET_BYTES_MIN: usize = 12;
+
+/// The secrets of a login.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Chap {
+    /// What the initiator proves itself with.
+    pub initiator: Credentials,
+    /// What the target proves itself with, if it must.
+    pub target: Option<Credentials>,
+}
+
 /// A user's name and secret.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Chap {
-    /// The name, which is sent in the clear.
-    pub user: String,
-    /// The secret, which is never sent or printed.
-    pub secret: Vec<u8>,
+pub struct Credentials {
+    /// It is sent in the clear.
+    user: String,
+    /// It is never sent or printed.
+    secret: String,
 }
 
 impl Chap {
-    /// Reads a file that holds one line, `USER:SECRET`, and that only its owner can use.
+    /// Reads a file that only its owner can use. See [`Self::parse`].
     pub fn from_file(path: &Path) -> io::Result<Chap> {
         let file = File::open(path)?;
         // With an ACL, the group's bits are the most that any of its entries grants.
         if file.metadata()?.permissions().mode() & 0o066 != 0 {
             return Err(io::Error::other("other users can read or change it, so `chmod 600` it"));
         }
-        let text = io::read_to_string(file)?;
-        match text.trim_end_matches(['\r', '\n']).split_once(':') {
-            Some((user, secret)) if !user.is_empty() && secret.len() >= 12 => {
-                Ok(Chap { user: user.to_owned(), secret: secret.into() })
+        Chap::parse(&io::read_to_string(file)?)
+    }
+
+    /// Reads the initiator's line, `USER:SECRET`, and the target's if there is a second.
+    pub fn parse(text: &str) -> io::Result<Chap> {
+        let mut lines = text.split(['\r', '\n']).filter(|line| !line.trim().is_empty());
+        let initiator = Credentials::parse(lines.next().unwrap_or_default())?;
+        let target = lines.next().map(Credentials::parse).transpose()?;
+        if lines.next().is_some() {
+            return Err(violation("write at most two lines: the nodes' USER:SECRET, and then the disk's"));
+        }
+        // Or a stranger could have a node work out the answer to its own challenge (RFC 7143, 9.2.1).
+        if target.as_ref().is_some_and(|target| target.secret == initiator.secret) {
+            return Err(violation("the disk's secret, in the second line, must differ from the nodes'"));
+        }
+        Ok(Chap { initiator, target })
+    }
+}
+
+impl Credentials {
+    fn parse(line: &str) -> io::Result<Credentials> {
+        match line.split_once(':') {
+            Some((user, secret)) if !user.is_empty() && secret.len() >= SECRET_BYTES_MIN => {
+                Ok(Credentials { user: user.to_owned(), secret: secret.to_owned() })
             }
-            _ => Err(super::violation("write one line, USER:SECRET, with a secret of 12 characters or more")),
+            _ => Err(violation(
+                "write one line, USER:SECRET, with a secret of 12 characters or more, \
+                 and for mutual CHAP a second such line with the disk's",
+            )),
         }
     }
-
-    /// The answer to a challenge.
-    pub fn respond(&self, id: u8, challenge: &[u8]) -> [u8; 16] {
-        Md5::new().chain_update([id]).chain_update(&self.secret).chain_update(challenge).finalize().into()
-    }
 }
 
-impl fmt::Debug for Chap {
+impl fmt::Debug for Credentials {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.debug_struct("Chap").field("user", &self.user).finish_non_exhaustive()
+        f.debug_struct("Credentials").field("user", &self.user).finish_non_exhaustive()
     }
 }
 
-/// Writes a binary value for a key.
-pub fn encode_binary(bytes: &[u8]) -> String {
+/// What one end asks the other to hash together with its secret.
+#[derive(PartialEq, Eq)]
+pub struct Challenge {
+    id: u8,
+    bytes: Vec<u8>,
+}
+
+impl Challenge {
+    /// Draws a new one, and adds it to `keys`.
+    pub fn make(keys: &mut Keys) -> Challenge {
+        let id = allmend_env::random() as u8;
+        let bytes = [allmend_env::random(), allmend_env::random()].map(u64::to_le_bytes).concat();
+        keys.push("CHAP_I", id).push("CHAP_C", encode_hex(&bytes));
+        Challenge { id, bytes }
+    }
+
+    /// The same in base64, the other way that iSCSI has to write bytes.
+    pub fn make_in_base64(keys: &mut Keys) -> Challenge {
+        let challenge = Challenge::make(&mut Keys::default());
+        let text = base64::engine::general_purpose::STANDARD.encode(&challenge.bytes);
+        keys.push("CHAP_I", challenge.id).push("CHAP_C", format_args!("0b{text}"));
+        challenge
+    }
+
+    /// The peer's challenge in `keys`.
+    pub fn parse(keys: &Keys) -> Option<Challenge> {
+        Some(Challenge { id: keys.number("CHAP_I")? as u8, bytes: decode_binary(keys.get("CHAP_C")?)? })
+    }
+
+    /// Adds the response of `user` to `keys`.
+    pub fn respond(&self, user: &Credentials, keys: &mut Keys) {
+        keys.push("CHAP_N", &user.user).push("CHAP_R", encode_hex(&self.hash(user)));
+    }
+
+    /// Whether `keys` hold the response of `user`.
+    pub fn is_met(&self, user: &Credentials, keys: &Keys) -> bool {
+        keys.get("CHAP_N") == Some(&user.user)
+            && keys.get("CHAP_R").and_then(decode_binary) == Some(self.hash(user))
+    }
+
+    fn hash(&self, user: &Credentials) -> Vec<u8> {
+        Md5::new()
+            .chain_update([self.id])
+            .chain_update(&user.secret)
+            .chain_update(&self.bytes)
+            .finalize()
+            .to_vec()
+    }
+}
+
+fn encode_hex(bytes: &[u8]) -> String {
     bytes.iter().fold("0x".to_owned(), |text, byte| text + &format!("{byte:02x}"))
 }
 
-/// Reads a key's binary value, written in hexadecimal.
-pub fn decode_binary(text: &str) -> Option<Vec<u8>> {
-    let digits = text.strip_prefix("0x").or_else(|| text.strip_prefix("0X"))?;
-    let digits: Vec<u32> = digits.chars().map(|digit| digit.to_digit(16)).collect::<Option<_>>()?;
-    // From the right, since a leading zero may be left out.
-    Some(digits.rchunks(2).rev().map(|pair| pair.iter().fold(0, |byte, &d| byte << 4 | d as u8)).collect())
+/// Reads a key's binary value: hexadecimal after `0x`, or base64 after `0b`.
+fn decode_binary(text: &str) -> Option<Vec<u8>> {
+    match text.split_at_checked(2)? {
+        ("0x" | "0X", digits) => {
+            let digits: Vec<u32> = digits.chars().map(|digit| digit.to_digit(16)).collect::<Option<_>>()?;
+            // From the right, since a leading zero may be left out.
+            Some(
+                digits
+                    .rchunks(2)
+                    .rev()
+                    .map(|pair| pair.iter().fold(0, |byte, &d| byte << 4 | d as u8))
+                    .collect(),
+            )
+        }
+        ("0b" | "0B", digits) => STANDARD_NO_PAD.decode(digits.trim_end_matches('=')).ok(),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_binary_value_is_read_in_either_notation() {
+        for text in ["0x01fbff00", "0X1FBFF00", "0bAfv/AA==", "0BAfv/AA"] {
+            assert_eq!(decode_binary(text), Some(vec![1, 0xfb, 0xff, 0]), "{text}");
+        }
+        assert_eq!(["", "17", "0xg", "0b!", "0é"].map(decode_binary), [None, None, None, None, None]);
+    }
+
+    #[test]
+    fn a_file_of_secrets_has_one_line_or_two_that_differ() {
+        assert_eq!(Chap::parse("farm:open: sesame!\r\n\n").unwrap().target, None);
+        let both = Chap::parse("farm:open sesame!\r\n\r\nsan:open barley!").unwrap();
+        assert_eq!([both.initiator.secret, both.target.unwrap().secret], ["open sesame!", "open barley!"]);
+        for rest in ["san:open sesame!", "san:short", "san:open barley!\nsan:open millet!"] {
+            assert!(Chap::parse(&format!("farm:open sesame!\n{rest}")).is_err(), "{rest}");
+        }
+    }
 }

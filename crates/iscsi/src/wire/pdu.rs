@@ -44,7 +44,7 @@ pub mod flag {
     pub const WRITE: u8 = 0x20;
     /// Command: may run in any order.
     pub const SIMPLE: u8 = 0x01;
-    /// Command: runs before those that wait.
+    /// Command: runs before those that wait, and later ones wait for its end.
     pub const HEAD_OF_QUEUE: u8 = 0x03;
     /// Response: the command wanted more data than was expected.
     pub const OVERFLOW: u8 = 0x04;
@@ -132,6 +132,10 @@ fields! {
     max_cmd_sn, with_max_cmd_sn: u32 = 32 + 4;
     /// Login response: class and detail, zero for success.
     login_status, with_login_status: u16 = 36 + 2;
+    /// Asynchronous message: what it tells of.
+    event, with_event: u8 = 36 + 1;
+    /// Asynchronous message that a connection is being dropped: how long to wait before a new login.
+    time_to_wait_s, with_time_to_wait_s: u16 = 40 + 2;
     /// The number of a data or ready-to-transfer PDU within its sequence.
     data_sn, with_data_sn: u32 = 36 + 4;
     /// Where in the command's data this PDU's part begins.

@@ -1,6 +1,7 @@
 //! The `key=value` lists of login and discovery.
 
 use std::fmt::Display;
+use std::time::Duration;
 
 use bytes::Bytes;
 
@@ -63,6 +64,8 @@ pub struct Limits {
     pub burst_bytes: usize,
     /// Whether a command may carry data.
     pub immediate_data: bool,
+    /// How long to wait before a new login, if the connection breaks.
+    pub time_to_wait: Duration,
     /// Which parts of a PDU carry a checksum, once the login is over.
     pub digests: Digests,
 }
@@ -75,6 +78,7 @@ impl Default for Limits {
             first_burst_bytes: 65536,
             burst_bytes: 262_144,
             immediate_data: true,
+            time_to_wait: Duration::ZERO,
             digests: Digests::default(),
         }
     }
@@ -88,6 +92,8 @@ impl Limits {
         self.first_burst_bytes = size("FirstBurstLength").unwrap_or(self.first_burst_bytes);
         self.burst_bytes = size("MaxBurstLength").unwrap_or(self.burst_bytes);
         self.immediate_data &= keys.get("ImmediateData") != Some("No");
+        let seconds = keys.number("DefaultTime2Wait").map(|seconds| seconds.min(3600) as u64);
+        self.time_to_wait = seconds.map_or(self.time_to_wait, Duration::from_secs);
         // An answer has one value. Of an offer's, the first that we know is the one that we answer.
         let is_on =
             |key| Some(keys.get(key)?.split(',').find(|value| ["CRC32C", "None"].contains(value))? != "None");

@@ -6,9 +6,9 @@ use allmend_iscsi::wire::scsi::{Cdb, Sense, action, op};
 
 use super::blocks::{UNMAP_RANGES_MAX, UNMAP_SECTORS_MAX};
 use super::{Done, Failure, Outcome};
-use crate::SECTOR;
 use crate::controller::{self, Controller};
 use crate::store::Store;
+use crate::{Faults, SECTOR};
 
 /// A block of `bytes` zeros, save for the given fields: offset, width and value.
 fn fields(bytes: usize, fields: &[(usize, usize, u64)]) -> Vec<u8> {
@@ -24,18 +24,22 @@ pub(super) fn inquiry(
     vendor: &[u8; 8],
     lun_exists: bool,
     controller: Option<usize>,
+    faults: &Faults,
 ) -> Outcome {
     const NO_DEVICE: u8 = 0x7f;
     let mut data = match (cdb.0[1], cdb.0[2]) {
         (0, 0) => standard_inquiry(vendor, controller.is_some()),
         (1, page) => {
-            let mut data = product_page(page, store).ok_or(Sense::INVALID_FIELD)?;
-            if let Some(tag) = controller.map(|index| controller::tag(index).into()).filter(|_| page == 0x83)
-            {
+            let is_other_lun = controller.is_some_and(|index| faults.other_lun_at.contains(&index));
+            let serial = if is_other_lun { !store.serial() } else { store.serial() };
+            let mut data = product_page(page, serial).ok_or(Sense::INVALID_FIELD)?;
+            if let Some(index) = controller.filter(|_| page == 0x83) {
                 // Two more designators: the target port's number, and its group's.
+                let (port, group) =
+                    (controller::tag(index).into(), controller::port_group(index, faults).into());
                 data.extend(fields(
                     16,
-                    &[(0, 4, 0x0114_0004), (6, 2, tag), (8, 4, 0x0115_0004), (14, 2, tag)],
+                    &[(0, 4, 0x0114_0004), (6, 2, port), (8, 4, 0x0115_0004), (14, 2, group)],
                 ));
             }
             let length = data.len() as u64 - 4;
@@ -73,14 +77,14 @@ fn standard_inquiry(vendor: &[u8; 8], has_alua: bool) -> Vec<u8> {
 }
 
 /// A page of vital product data, with room left for its header.
-fn product_page(page: u8, store: &dyn Store) -> Option<Vec<u8>> {
+fn product_page(page: u8, serial: u64) -> Option<Vec<u8>> {
     const LOCAL_NAME: u64 = 3 << 60;
     let transfer_sectors_max = SEGMENT_BYTES_MAX as u64 / SECTOR;
     Some(match page {
         0x00 => vec![0, 0, 0, 0, 0x00, 0x80, 0x83, 0xb0, 0xb1, 0xb2],
-        0x80 => format!("\0\0\0\0{:016x}", store.serial()).into_bytes(),
+        0x80 => format!("\0\0\0\0{serial:016x}").into_bytes(),
         // One binary designator, of the NAA kind.
-        0x83 => fields(16, &[(4, 4, 0x0103_0008), (8, 8, LOCAL_NAME | store.serial() >> 4)]),
+        0x83 => fields(16, &[(4, 4, 0x0103_0008), (8, 8, LOCAL_NAME | serial >> 4)]),
         0xb0 => fields(
             64,
             &[
@@ -101,17 +105,22 @@ fn product_page(page: u8, store: &dyn Store) -> Option<Vec<u8>> {
     })
 }
 
-pub(super) fn port_groups(cdb: Cdb, controllers: &[Controller]) -> Done {
+pub(super) fn port_groups(cdb: Cdb, controllers: &[Controller], faults: &Faults) -> Done {
     const STATES_IN_USE: u64 = 0x8f;
-    let mut data = fields(4, &[(0, 4, 12 * controllers.len() as u64)]);
-    for (index, controller) in controllers.iter().enumerate() {
-        let (state, tag) = (controller.state().access_state().into(), controller::tag(index).into());
-        // Each group has one port.
+    let (mut data, indices) = (vec![0; 4], Vec::from_iter(0..controllers.len()));
+    for ports in indices.chunks(faults.portals_per_port_group.get().into()) {
+        // A group is as well as its best port.
+        let state = ports.iter().map(|&index| controllers[index].state().access_state()).min();
+        let (state, group) =
+            (state.unwrap_or_default().into(), controller::port_group(ports[0], faults).into());
         data.extend(fields(
-            12,
-            &[(0, 1, state), (1, 1, STATES_IN_USE), (2, 2, tag), (7, 1, 1), (10, 2, tag)],
+            8,
+            &[(0, 1, state), (1, 1, STATES_IN_USE), (2, 2, group), (7, 1, ports.len() as u64)],
         ));
+        data.extend(ports.iter().flat_map(|&index| u32::from(controller::tag(index)).to_be_bytes()));
     }
+    let length = data.len() as u64 - 4;
+    put_number(&mut data, 0, 4, length);
     Done::giving(data, cdb.field(6, 4))
 }
 
@@ -123,16 +132,16 @@ pub(super) fn luns(cdb: Cdb) -> Outcome {
     }
 }
 
-pub(super) fn capacity(cdb: Cdb, store: &dyn Store) -> Done {
+pub(super) fn capacity(cdb: Cdb, store: &dyn Store, sector_bytes: u64) -> Done {
     const SECTORS_IN_A_PAGE_LOG2: u64 = 3;
     const THIN_AND_ZEROED: u64 = 0xc0;
     let last = store.capacity_bytes() / SECTOR - 1;
     if cdb.op() == op::READ_CAPACITY_10 {
-        return Done::giving(fields(8, &[(0, 4, last.min(u32::MAX.into())), (4, 4, SECTOR)]), 8);
+        return Done::giving(fields(8, &[(0, 4, last.min(u32::MAX.into())), (4, 4, sector_bytes)]), 8);
     }
     let data = fields(
         32,
-        &[(0, 8, last), (8, 4, SECTOR), (13, 1, SECTORS_IN_A_PAGE_LOG2), (14, 1, THIN_AND_ZEROED)],
+        &[(0, 8, last), (8, 4, sector_bytes), (13, 1, SECTORS_IN_A_PAGE_LOG2), (14, 1, THIN_AND_ZEROED)],
     );
     Done::giving(data, cdb.field(10, 4))
 }

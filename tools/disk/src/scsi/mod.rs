@@ -162,7 +162,12 @@ impl Task {
     pub async fn execute(self, data: Bytes) -> Outcome {
         self.sit_out_stall().await;
         let outcome = self.dispatch(data).await;
+        let moves_data = matches!(self.cdb.op(), op::READ_16 | op::WRITE_16 | op::COMPARE_AND_WRITE);
         match &outcome {
+            Ok(_) if moves_data && self.session.dice.chance(self.faults.aborted_command_rate) => {
+                self.tally().aborted.add(1);
+                return Err(Sense::DATA_PHASE_ERROR.into());
+            }
             Err(Failure::Conflict) => self.tally().conflicts.add(1),
             Err(Failure::Aborted) => self.tally().aborted.add(1),
             Err(Failure::Host(sense)) => {
@@ -187,7 +192,14 @@ impl Task {
         match cdb.op() {
             op::INQUIRY => {
                 let vendor = if self.faults.preempts_like_lio { b"LIO-ORG " } else { b"ALLMEND " };
-                return describe::inquiry(cdb, store, vendor, self.lun == 0, has_alua.then_some(controller));
+                return describe::inquiry(
+                    cdb,
+                    store,
+                    vendor,
+                    self.lun == 0,
+                    has_alua.then_some(controller),
+                    &self.faults,
+                );
             }
             op::REPORT_LUNS => return describe::luns(cdb),
             _ if self.lun != 0 => return Err(Sense::NO_SUCH_LUN.into()),
@@ -211,15 +223,19 @@ impl Task {
             (op::PERSISTENT_RESERVE_OUT, _) => self.reserve_out(&data).await,
             (op::TEST_UNIT_READY, _) => Ok(Done::default()),
             (op::READ_CAPACITY_10, _) | (op::SERVICE_ACTION_IN, action::READ_CAPACITY_16) => {
-                Ok(describe::capacity(cdb, store))
+                Ok(describe::capacity(cdb, store, self.faults.sector_bytes.into()))
             }
             (op::MODE_SENSE_6, _) => self.check(Access::Read).and_then(|()| describe::modes(cdb)),
             (op::MAINTENANCE_IN, action::REPORT_SUPPORTED_OPERATIONS) => describe::operations(cdb),
             (op::MAINTENANCE_IN, action::REPORT_TARGET_PORT_GROUPS) if has_alua => {
-                Ok(describe::port_groups(cdb, controllers))
+                Ok(describe::port_groups(cdb, controllers, &self.faults))
             }
             _ => Err(Sense::INVALID_OPERATION.into()),
         }
+    }
+
+    pub fn honours_head_of_queue(&self) -> bool {
+        self.faults.honours_head_of_queue
     }
 
     fn tally(&self) -> &Tally {

@@ -2,6 +2,8 @@
 
 #![allow(dead_code, reason = "each test binary uses a part")]
 
+pub mod array;
+
 use allmend_disk::Faults;
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{Host, Sim};

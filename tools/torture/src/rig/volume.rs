@@ -58,11 +58,11 @@ impl Rig {
         Ok(serde_json::from_str::<Status>(&output).with_context(|| format!("status said: {output}"))?.slots)
     }
 
-    /// Whether every active node is registered with every controller.
+    /// Whether every active node has as many registrations as a mount takes by default.
     pub fn has_every_path(&mut self) -> bool {
-        let controllers = self.options.controllers;
+        let paths = self.options.controllers.min(2);
         self.status()
-            .is_ok_and(|slots| slots.iter().all(|slot| slot.state != "active" || slot.paths == controllers))
+            .is_ok_and(|slots| slots.iter().all(|slot| slot.state != "active" || slot.paths >= paths))
     }
 
     /// Returns once the disk has shut `node` out.
