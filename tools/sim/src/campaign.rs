@@ -41,6 +41,7 @@ const REQUIRED: &[(u64, &str)] = &[
     (200, "a growth was finished"),
     (200, "a journal gave up some of its reserve"),
     (200, "a lost path was drained"),
+    (5000, "a spare path was taken into use"),
     (5000, "a dead owner had left a receipt"),
     (5000, "a directory waited for a file that was moving"),
     (5000, "a move started again to wait for a directory above it"),

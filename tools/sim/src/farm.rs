@@ -92,7 +92,7 @@ impl Farm {
     pub async fn connect(&self, name: &str) -> Result<Disk, allmend_iscsi::Error> {
         allmend_iscsi::connect(
             &self.disk.url(),
-            Options { initiator_name: name.into(), ..Options::default() },
+            Options { initiator_name: name.into(), paths: self.scenario.paths, ..Options::default() },
         )
         .await
     }

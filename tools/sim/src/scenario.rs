@@ -78,6 +78,8 @@ pub struct Scenario {
     /// The failpoints that begin with this are struck ten times as often.
     pub focus: &'static str,
     pub controllers: u16,
+    /// How many of them a node uses at a time.
+    pub paths: u8,
     pub disk: Faults,
     /// Whether sectors go bad for good.
     pub wears: bool,
@@ -121,6 +123,9 @@ impl Scenario {
         let free_blocks =
             weighted(&[(6, None), (2, Some(between(10..=400))), (2, Some(between(8000..=30_000)))]);
         let (is_hot, controllers) = (one_in(2), pick(&[1, 1, 1, 2, 2, 3]));
+        // By the seed's number and not by the dice, so that the seeds which tests name keep their draws.
+        let is_quirky = matches!(seed % 8, 4 | 5);
+        let controllers = if is_quirky && controllers == 2 && seed % 32 < 16 { 4 } else { controllers };
         Self {
             nodes,
             slots,
@@ -149,7 +154,11 @@ impl Scenario {
                 .filter(|_| weather != Weather::Outages),
             focus: if is_hot && !one_in(3) { "fs.update." } else { pick(FOCUSES) },
             controllers,
-            disk: Faults { hangs_hold_writes: seed.is_multiple_of(2), ..draw_disk(weather) },
+            paths: if is_quirky { 2 } else { 3 },
+            disk: match (Faults { hangs_hold_writes: seed.is_multiple_of(2), ..draw_disk(weather) }) {
+                faults if is_quirky => faults.with_quirks(seed),
+                faults => faults,
+            },
             wears: weather == Weather::Storm && seed % 16 >= 14,
             network: Network {
                 latency_max: Duration::from_micros(pick(&[30, 120, 1000])),

@@ -58,6 +58,8 @@ impl Rig {
         }
         let seed = self.options.seed.wrapping_add(self.timeline.faults.len() as u64);
         command.args(["--preset", &self.options.disk_preset, "--seed", &seed.to_string()]);
+        command
+            .args(matches!(self.options.seed % 8, 4 | 5).then(|| format!("--quirks={}", self.options.seed)));
         self.disk = Some(Process::start(command.args(&self.options.disk_args), &self.log("disk"))?);
         ensure!(
             self.wait(PATIENCE, |_| TcpStream::connect(("127.0.0.1", PORT)).is_ok())?,
