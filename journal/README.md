@@ -9,6 +9,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [void-leases](decisions/void-leases.md): a silent node loses its shared locks with its lease, and keeps its mount.
 - [slot-protocol](decisions/slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
 - [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
+- [choosing-paths](decisions/choosing-paths.md): two paths in use, and spares that stay logged in.
+- [ways-of-real-arrays](decisions/ways-of-real-arrays.md): no HEAD OF QUEUE, and how long to stay away when a target asks.
 - [view](decisions/view.md): 1,024 members behind a compare-and-write of one sector.
 - [peer-connections](decisions/peer-connections.md): numbered messages, so that no connection need be refused.
 - [redo-journal](decisions/redo-journal.md): group commit, release records, and a replay in one pass.
@@ -143,6 +145,7 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A killed program's extension reached mappings and `splice` late](bugs/killed-extension-is-announced-late.md)
 - [A node that was killed along with its watchdog never ended](bugs/killed-node-waited-for-its-own-reply.md)
 - [A node that left uncovered its mount point to running jobs](bugs/leaving-uncovers-the-bare-directory.md)
+- [A URL with portals of two LUNs reached either, at random](bugs/two-luns-in-one-url.md)
 - [On LIO, a fenced node's write landed after the fence](bugs/lio-preempts-without-waiting.md)
 - [A file's new owner was refused a change through an old descriptor](bugs/new-owner-cannot-set-an-acl.md)
 - [One mapped file that waited for a silent node stopped the saving of all stores](bugs/one-file-stopped-the-saving-of-stores.md)
