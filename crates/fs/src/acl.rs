@@ -5,7 +5,7 @@
 
 use allmend_format::inode::FileKind;
 
-use crate::txn::Edit;
+use crate::inode::txn::Edit;
 use crate::{Error, Result};
 
 /// The extended attribute that holds a file's own ACL.

@@ -1,9 +1,19 @@
 //! The file system: one node's view of a volume, as plain `async` calls.
 //!
 //! Every call takes the cluster locks of the inodes that it touches ([`keys`](Lock)), changes them
-//! in one transaction (`txn`) and leaves the locks cached. When another node wants one, `handoff`
+//! in one transaction (`inode/txn.rs`) and leaves the locks cached. When another node wants one, `handoff`
 //! makes the changes durable first. A dead node's locks stay withheld until its journal has been replayed,
 //! which leaves two things to do here: adopting its ledger, and resolving the links that it had prepared.
+//!
+//! The file system is built in parts. Each dereferences to the one before it, so it can use all that is below and
+//! nothing that is above. The few calls upward are the methods of two traits, `space::Files` and `inode::Namespace`.
+//!
+//! | Part | Folder | What it adds |
+//! |---|---|---|
+//! | `Volume` | `volume` | verified reads, questions to other nodes, turns for background work |
+//! | `Allocator` | `space` | free space and orphans |
+//! | `InodeCache` | `inode` | locked inodes, their trees, and transactions |
+//! | [`Fs`] | `data`, `names`, `advisory`, `admin` | the calls |
 //!
 //! A call whose name ends in `_for` checks the rights of its [`Caller`]. The others act as root.
 //!
@@ -15,11 +25,10 @@ mod acl;
 mod admin;
 mod advisory;
 mod attr;
-mod blocked;
 mod chown_notice;
 mod data;
 mod error;
-mod geometry;
+mod freed;
 mod handoff;
 mod inode;
 mod interrupt;
@@ -34,22 +43,20 @@ mod permissions;
 mod silent;
 mod space;
 mod stats;
-mod store;
-mod tree;
-mod txn;
+mod sweep;
 mod types;
+mod volume;
 mod xattr;
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::rc::{Rc, Weak};
 
-use allmend_cluster::{Cluster, RemappedDisk};
-use allmend_format::{Block, BlockAddr};
-use allmend_journal::Journal;
+use allmend_cluster::{Channel, Cluster};
+use allmend_format::NodeId;
 use allmend_locks::Locks;
-use hashlink::LruCache;
-use rustc_hash::{FxBuildHasher, FxHashMap};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 pub use acl::acl_of_mode;
 pub use admin::{order_features, order_growth};
@@ -74,22 +81,10 @@ pub use types::*;
 /// A mounted volume.
 pub struct Fs {
     this: Weak<Fs>,
-    superblock: geometry::Geometry,
-    disk: RemappedDisk,
-    cluster: Cluster,
-    journal: Journal,
-    locks: Locks,
-    kernel: RefCell<Option<Rc<dyn KernelCache>>>,
+    cache: inode::InodeCache,
     life: mount::Life,
     /// See [`Fs::files_untold`].
     untold: RefCell<Vec<Weak<FileId>>>,
-
-    /// The files whose locks are here, and that have been used since.
-    inodes: RefCell<FxHashMap<FileId, Rc<inode::Inode>>>,
-    /// The cache of B+tree nodes.
-    nodes: RefCell<LruCache<BlockAddr, Block, FxBuildHasher>>,
-    /// The metadata blocks that have been waited for in vain, and have not been read since.
-    unreadable: RefCell<BTreeSet<BlockAddr>>,
 
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
     buffered: data::Buffered,
@@ -98,15 +93,15 @@ pub struct Fs {
     advisory: advisory::Advisory,
     /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.
     serials: [Cell<u32>; 2],
+    freed: freed::Freed,
+}
 
-    ledger: RefCell<space::Ledger>,
-    pool: Rc<space::Pool>,
-    orphans: space::Orphans,
-    freed: space::Freed,
-    lock_waits: space::LockWaits,
-    census: space::Census,
+impl std::ops::Deref for Fs {
+    type Target = inode::InodeCache;
 
-    counters: stats::Counters,
+    fn deref(&self) -> &Self::Target {
+        &self.cache
+    }
 }
 
 impl Fs {
@@ -128,6 +123,15 @@ impl Fs {
     /// Has `kernel` forget what a lock covers, before the lock is given up.
     pub fn set_kernel_cache(&self, kernel: Rc<dyn KernelCache>) {
         self.kernel.replace(Some(kernel));
+    }
+
+    /// Has `answer` answer every question on `channel`.
+    fn serve<Q: DeserializeOwned + 'static, A: Serialize>(
+        &self,
+        channel: Channel,
+        answer: impl AsyncFn(Rc<Fs>, NodeId, Q) -> A + Copy + 'static,
+    ) {
+        self.serve_from(self.this.clone(), channel, answer);
     }
 
     /// An owning reference, for a task that outlives the call which starts it.

@@ -7,26 +7,21 @@ use std::time::Duration;
 use allmend_cluster::{Cluster, RemappedDisk, Replay, Stopped};
 use allmend_device::Disk;
 use allmend_env::{self as env, Task, failpoint};
-use allmend_format::group::BITMAP_BLOCKS;
-use allmend_format::{BLOCK_BYTES, GroupId, Superblock};
+use allmend_format::{BLOCK_BYTES, Superblock};
 use allmend_journal::{Journal, Replayed};
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
-use hashlink::LruCache;
-use rustc_hash::FxBuildHasher;
-use tokio::sync::{RwLock, RwLockReadGuard};
 
-use crate::space::{Ledger, Pool, Unmapping};
-use crate::{Error, Fs, Lock, Result, VolumeError, geometry, read_superblock};
+use crate::inode::InodeCache;
+use crate::space::{Allocator, Unmapping};
+use crate::volume::{Volume, read_durable};
+use crate::{Error, Fs, Lock, Result, VolumeError, read_superblock};
 
 /// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
 const INODE_BYTES: usize = BLOCK_BYTES + 1024;
 
 /// A node that makes no headway with leaving for this long stops, and the others recover it.
 const LEAVING_MAX: Duration = Duration::from_secs(30);
-
-/// How long the news of a fence or of a failed journal may take to stop the node.
-const STOPPING_MAX: Duration = Duration::from_secs(5);
 
 /// How long the other nodes have to make room on a thin disk, before a replay is tried again.
 const REPLAY_PAUSE: Duration = Duration::from_millis(200);
@@ -62,12 +57,6 @@ pub(crate) struct Life {
     tasks: RefCell<Vec<Task<()>>>,
     /// The lock on this node's own ledger, which it holds while it is mounted.
     ledger_guard: RefCell<Option<Guard>>,
-    /// Read-locked by background work while it runs.
-    turns: RwLock<()>,
-    leaving: Cell<bool>,
-    /// Read-locked by the work that finds space, for this node or in another's round.
-    trading_turns: RwLock<()>,
-    has_left_off_trading: Cell<bool>,
 }
 
 impl Fs {
@@ -80,7 +69,7 @@ impl Fs {
         let replay = replayer(disk.clone(), mounted.clone());
         let cluster = Cluster::join(disk.clone(), superblock, config.cluster, replay).await?;
         // The volume may have grown meanwhile. From now on this node is in the view, and is told.
-        let superblock = geometry::read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
+        let superblock = read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
         // A repair may have begun, and died.
         if let Err(error) = superblock.features.check_writable() {
             cluster.leave().await;
@@ -127,42 +116,21 @@ impl Fs {
         journal: Journal,
         cache_bytes: usize,
     ) -> Self {
-        let slot = cluster.me().slot;
-        // All pools together hold a small part of the volume, and each slot starts in groups of its own.
-        let pool_blocks =
-            (superblock.space_blocks() / u64::from(superblock.slots) / 64).clamp(64, 2 * BITMAP_BLOCKS);
-        let home_group = GroupId(superblock.open_groups * u32::from(slot.0) / u32::from(superblock.slots));
         let locks = allmend_locks::Config { cached_max: (cache_bytes / 4 * 3 / INODE_BYTES).max(16) };
+        let locks = Locks::start(cluster.clone(), locks, this.clone());
+        let volume = Volume::new(superblock, disk, cluster, journal, locks, cache_bytes / 4);
         Self {
             this: this.clone(),
-            locks: Locks::start(cluster.clone(), locks, this.clone()),
-            kernel: RefCell::default(),
+            cache: InodeCache::new(Allocator::new(volume, this.clone()), this.clone()),
             life: Life::default(),
             untold: RefCell::default(),
-            inodes: RefCell::default(),
-            nodes: RefCell::new(LruCache::with_hasher(
-                (cache_bytes / 4 / BLOCK_BYTES).max(16),
-                FxBuildHasher,
-            )),
-
-            unreadable: RefCell::default(),
             open_files: RefCell::default(),
             buffered: Default::default(),
             prefetched: Default::default(),
             directories: Default::default(),
             advisory: Default::default(),
             serials: [0, 1].map(Cell::new),
-            ledger: RefCell::new(Ledger::unread(&superblock, slot)),
-            pool: Pool::new(pool_blocks, home_group),
-            orphans: Default::default(),
             freed: Default::default(),
-            lock_waits: Default::default(),
-            census: Default::default(),
-            counters: Default::default(),
-            superblock: superblock.into(),
-            disk,
-            cluster,
-            journal,
         }
     }
 
@@ -185,18 +153,18 @@ impl Fs {
         self.serve_reclaims();
         if self.disk.raw().capabilities().await.map_or(true, |it| it.unmap) {
             let tasks = [
-                env::spawn(self.clone().share_reserves()),
-                env::spawn(self.clone().unmap_free_space(unmapping)),
+                env::spawn(self.allocator().share_reserves()),
+                env::spawn(self.allocator().unmap_free_space(unmapping)),
             ];
             self.life.tasks.borrow_mut().extend(tasks);
         }
         self.life.tasks.borrow_mut().extend([
-            env::spawn(self.clone().tend_pool()),
-            env::spawn(self.clone().tend_quarantine()),
-            env::spawn(self.clone().feed_waiters()),
-            env::spawn(self.clone().lead_reclaims()),
-            env::spawn(self.clone().sweep_orphans()),
-            env::spawn(self.clone().adopt_ledgers()),
+            env::spawn(self.allocator().tend_pool()),
+            env::spawn(self.allocator().tend_quarantine()),
+            env::spawn(self.allocator().feed_waiters()),
+            env::spawn(self.allocator().lead_reclaims()),
+            env::spawn(self.allocator().sweep_orphans()),
+            env::spawn(self.allocator().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),
             env::spawn(self.clone().catch_up_on_extensions()),
         ]);
@@ -208,13 +176,12 @@ impl Fs {
     /// Background work ends first, and the search for space last, since all else may be waiting for that.
     pub async fn unmount(&self) -> Result<()> {
         let unmount = async {
-            self.life.leaving.set(true);
+            self.turns.begin_leaving();
             let synced = self.sync().await;
-            drop(self.life.turns.write().await);
+            self.turns.outlast_background().await;
             self.sweep_last().await;
             self.lock_waits.outlast_all().await;
-            self.life.has_left_off_trading.set(true);
-            drop(self.life.trading_turns.write().await);
+            self.turns.end_trading().await;
             // Whoever takes up the ledger may use all its blocks at once.
             self.end_quarantine().await?;
             failpoint("fs.unmount.before_leave").await;
@@ -250,17 +217,6 @@ impl Fs {
         }
     }
 
-    /// Never returns. It is for a node that is stopping, and must not say what its replay could prove wrong. Whoever
-    /// waits for the answer, or for a turn or a lock that the caller has, is released when the node has gone. So if
-    /// the node is not going after all, this stops it.
-    pub(crate) async fn fall_silent<T>(&self) -> T {
-        let is_stopped = env::timeout(STOPPING_MAX, self.cluster.stopped()).await.is_ok();
-        if !is_stopped && !self.life.has_left_off_trading.get() {
-            self.cluster.stop("this node can no longer answer the others");
-        }
-        std::future::pending().await
-    }
-
     /// Gives up the locks, empties the journal and frees the slot.
     async fn leave(&self) -> Result<()> {
         self.life.ledger_guard.take();
@@ -280,22 +236,6 @@ impl Fs {
     /// Waits until this node is no longer a member. Every call fails from then on.
     pub async fn stopped(&self) -> Stopped {
         self.cluster.stopped().await
-    }
-
-    /// Permission for a piece of background work, which an unmount waits for. `None` once the node is going.
-    pub(crate) fn background_turn(&self) -> Option<RwLockReadGuard<'_, ()>> {
-        let is_going = self.life.leaving.get() || self.cluster.why_stopped().is_some();
-        if is_going { None } else { self.life.turns.try_read().ok() }
-    }
-
-    /// The same for the work that finds space. That goes on until all other work has ended, which may be waiting for
-    /// space, or for a lock whose holder is. It must itself wait for no file's lock.
-    pub(crate) fn trading_turn(&self) -> Option<RwLockReadGuard<'_, ()>> {
-        if self.is_trading() { self.life.trading_turns.try_read().ok() } else { None }
-    }
-
-    pub(crate) fn is_trading(&self) -> bool {
-        !self.life.has_left_off_trading.get() && self.cluster.why_stopped().is_none()
     }
 }
 

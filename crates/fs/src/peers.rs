@@ -1,17 +1,8 @@
 //! The questions that one node's file system asks another's. Each kind has a channel of its own, and the
 //! comment on a channel is its question in words.
 
-use std::future::pending;
-use std::rc::Rc;
-use std::time::Duration;
-
 use allmend_cluster::Channel;
-use allmend_format::NodeId;
-use futures::FutureExt;
 use serde::Serialize;
-use serde::de::DeserializeOwned;
-
-use crate::Fs;
 
 /// Free what you can. What space have you, and what do you want?
 pub const RECLAIM: Channel = Channel(16);
@@ -104,68 +95,6 @@ pub const ROOM: Channel = Channel(49);
 
 /// Not a question: I find the thin disk full, so unmap at once whatever you free.
 pub const FULL: Channel = Channel(57);
-
-/// How often a caller looks whether a first connection has been made.
-const LOOK_EVERY: Duration = Duration::from_millis(20);
-
-impl Fs {
-    /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
-    pub(crate) async fn ask<A: DeserializeOwned>(
-        &self,
-        node: NodeId,
-        channel: Channel,
-        question: &impl Serialize,
-    ) -> Option<A> {
-        let answer = self.cluster.call(node, channel, encode(question)).await.ok()?;
-        postcard::from_bytes(&answer).ok()
-    }
-
-    /// The same for a question that came with this `version` of the protocol. `None` too if `node` is older.
-    pub(crate) async fn ask_since<A: DeserializeOwned>(
-        &self,
-        version: u16,
-        node: NodeId,
-        channel: Channel,
-        question: &impl Serialize,
-    ) -> Option<A> {
-        tokio::select! {
-            biased;
-            () = self.proves_older(node, version) => None,
-            answer = self.ask(node, channel, question) => answer,
-        }
-    }
-
-    /// Returns if `node` does not speak this `version`, and so would never answer its questions. That is not known before
-    /// the first connection, which only a message brings about.
-    pub(crate) async fn proves_older(&self, node: NodeId, version: u16) {
-        loop {
-            match self.cluster.protocol_with(node) {
-                Some(spoken) if spoken < version => return,
-                Some(_) => pending().await,
-                None => allmend_env::sleep(LOOK_EVERY).await,
-            }
-        }
-    }
-
-    /// Has `answer` answer every question on `channel`.
-    pub(crate) fn serve<Q: DeserializeOwned + 'static, A: Serialize>(
-        &self,
-        channel: Channel,
-        answer: impl AsyncFn(Rc<Fs>, NodeId, Q) -> A + Copy + 'static,
-    ) {
-        let fs = self.this.clone();
-        self.cluster.serve(channel, move |from, question| {
-            let asked = fs.upgrade().zip(postcard::from_bytes(&question).ok());
-            async move {
-                match asked {
-                    Some((fs, question)) => encode(&answer(fs, from, question).await),
-                    None => bytes::Bytes::new(),
-                }
-            }
-            .boxed_local()
-        });
-    }
-}
 
 pub(crate) fn encode(message: &impl Serialize) -> bytes::Bytes {
     postcard::to_stdvec(message).expect("messages are plain data").into()

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::acl::{self, Acl};
+use crate::inode::tree::Tree;
 use crate::inode::{Inode, Shared};
-use crate::tree::Tree;
 use crate::{Error, Fs, Result};
 
 /// The right to read a file or to list a directory.

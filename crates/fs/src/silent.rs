@@ -23,11 +23,6 @@ pub(crate) async fn restart_if_void<T>(mut read: impl AsyncFnMut() -> Result<T>)
 }
 
 impl Fs {
-    /// Fails if this node has lost the lock of `file` with its lease. The lease must be valid now.
-    pub(crate) fn expect_not_void(&self, file: FileId) -> Result<()> {
-        if self.locks.is_void(Lock::File(file).key()) { Err(Error::LeaseVoid) } else { Ok(()) }
-    }
-
     /// Locks `file` for a change of its bytes or its size. While it waits for a void reader, it holds nothing.
     pub(crate) async fn exclusive_contents(&self, file: FileId) -> Result<Exclusive> {
         loop {

@@ -9,12 +9,12 @@ use allmend_format::item::{NAME_BYTES_MAX, XATTR_BYTES_MAX, XATTR_PLACE_KEYS, XA
 
 use serde::{Deserialize, Serialize};
 
+use crate::inode::tree::Tree;
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Shared, now};
 use crate::names::Question;
 use crate::silent::restart_if_void;
 use crate::space::Reservation;
-use crate::tree::Tree;
-use crate::txn::Edit;
 use crate::{Caller, Error, Fs, Permissions, READ, Result, Root, SetXattr, WRITE, acl, peers};
 
 const CAPABILITIES: &[u8] = b"security.capability";
@@ -181,7 +181,7 @@ impl Tree<'_> {
     }
 
     async fn xattr_place(&self, name: &[u8]) -> Result<Option<u64>> {
-        let places = self.xattr_places(xattr_keys(name, &self.fs.superblock)).await?;
+        let places = self.xattr_places(xattr_keys(name, &self.cache.superblock)).await?;
         Ok(places.into_iter().find(|(_, found)| found == name).map(|(place, _)| place))
     }
 
@@ -200,7 +200,7 @@ impl Tree<'_> {
 impl Edit<'_> {
     /// Adds an attribute that the file does not have.
     pub async fn insert_xattr(&mut self, name: &[u8], value: &[u8]) -> Result<()> {
-        let keys = xattr_keys(name, &self.tree.fs.superblock);
+        let keys = xattr_keys(name, &self.tree.cache.superblock);
         let taken = self.tree.xattr_places(keys.clone()).await?;
         let mut places = keys.step_by(XATTR_PLACE_KEYS as usize);
         let place = places.find(|place| taken.iter().all(|(key, _)| key != place)).ok_or(Error::TooLarge)?;

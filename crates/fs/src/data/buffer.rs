@@ -1,39 +1,15 @@
-//! Writes that have returned but are not on the disk yet.
-//!
-//! A file has a buffer only while this node holds its lock exclusively. The buffer holds whole
-//! blocks, zero past the file's size, and the space that writing them back can take at worst.
+//! All of this node's [`Buffer`]s: how much they hold, and how old each is.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Range;
 
 use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
-use allmend_format::inode::Time;
-use allmend_journal::Promise;
 use tokio::sync::Notify;
 
-use super::{BLOCK, overlay};
 use crate::Fs;
-use crate::inode::{Exclusive, now};
+use crate::inode::{Buffer, Exclusive, now};
 use crate::space::Reservation;
-
-/// One file's buffered writes.
-pub(crate) struct Buffer {
-    /// Runs of consecutive blocks, by the number of the first.
-    pub(super) runs: BTreeMap<u64, Vec<u8>>,
-    /// Enough space to write all of it back.
-    pub(super) space: Reservation,
-    /// The same of a thin disk's storage.
-    pub(super) promise: Option<Promise>,
-    /// The size that the file will have.
-    pub size: u64,
-    pub modified: Time,
-    /// How many blocks it holds.
-    pub(super) blocks: u64,
-    /// How many of them have no place on the disk yet.
-    pub new_blocks: u64,
-}
 
 /// All of this node's buffers.
 #[derive(Default)]
@@ -44,60 +20,8 @@ pub(crate) struct Buffered {
     pub(super) started: RefCell<VecDeque<(Instant, FileId)>>,
     /// The buffers that have grown old, and whose write-back has not ended yet.
     pub(super) due: RefCell<BTreeSet<(Instant, FileId)>>,
-    /// Set once a buffer was lost because this node had been fenced.
-    pub(super) met_fence: Cell<bool>,
     /// Signalled when `started` stops being empty.
     pub(super) stirred: Notify,
-}
-
-impl Buffer {
-    pub(super) fn has(&self, block: u64) -> bool {
-        self.run_before(block).is_some_and(|run| run.contains(&block))
-    }
-
-    /// Whether none of its blocks has a place on the disk yet.
-    pub(super) fn is_all_new(&self) -> bool {
-        self.new_blocks == self.blocks
-    }
-
-    /// Whether `block` would join a run and not start one.
-    pub(super) fn adjoins(&self, block: u64) -> bool {
-        self.run_before(block).is_some_and(|run| block <= run.end)
-    }
-
-    /// Lays what the buffer has over `bytes`, which were read at `offset`.
-    pub(super) fn overlay(&self, bytes: &mut [u8], offset: u64) {
-        let first = self.run_before(offset / BLOCK).map_or(0, |run| run.start);
-        for (start, run) in self.runs.range(first..(offset + bytes.len() as u64).div_ceil(BLOCK).max(first)) {
-            overlay(bytes, offset, run, start * BLOCK);
-        }
-    }
-
-    /// Stores `data`. The rest of any block that it did not have yet becomes zeros.
-    pub(super) fn put(&mut self, mut offset: u64, mut data: &[u8]) {
-        while !data.is_empty() {
-            let block = offset / BLOCK;
-            let start = self.run_before(block).filter(|run| block <= run.end).map_or(block, |run| run.start);
-            let next = self.runs.range(block + 1..).next().map_or(u64::MAX, |(next, _)| next * BLOCK);
-            let (piece, rest) =
-                data.split_at(data.len().min((next - offset).try_into().unwrap_or(usize::MAX)));
-            let run = self.runs.entry(start).or_default();
-            let (at, before) = ((offset - start * BLOCK) as usize, run.len());
-            run.reserve((at + piece.len()).next_multiple_of(BLOCK as usize).saturating_sub(before));
-            run.resize(before.max(at), 0);
-            let (over, past) = piece.split_at(piece.len().min(run.len() - at));
-            run[at..][..over.len()].copy_from_slice(over);
-            run.extend_from_slice(past);
-            run.resize(run.len().next_multiple_of(BLOCK as usize), 0);
-            self.blocks += (run.len() - before) as u64 / BLOCK;
-            (offset, data) = (offset + piece.len() as u64, rest);
-        }
-    }
-
-    /// The blocks of the last run that starts at or below `block`.
-    fn run_before(&self, block: u64) -> Option<Range<u64>> {
-        self.runs.range(..=block).next_back().map(|(start, run)| *start..start + run.len() as u64 / BLOCK)
-    }
 }
 
 impl Fs {

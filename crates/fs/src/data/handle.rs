@@ -181,12 +181,6 @@ impl Fs {
         self.cluster.why_stopped().map_or(Ok(()), |_| Err(Error::Stopped))
     }
 
-    /// Fails once the fence has cost this node a buffer. Its files then lack writes that have returned, and it
-    /// may be a moment before the cluster's layer hears of the fence and stops the node.
-    pub(crate) fn expect_unfenced(&self) -> Result<()> {
-        if self.buffered.met_fence.get() { Err(Error::Stopped) } else { Ok(()) }
-    }
-
     /// Opens the file that is `locked`.
     pub(crate) fn handle(&self, locked: &Shared) -> Handle {
         let open = self.open_file(locked.id).unwrap_or_else(|| {

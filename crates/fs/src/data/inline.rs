@@ -5,8 +5,8 @@ use std::ops::{ControlFlow, RangeInclusive};
 use allmend_format::Damage;
 use allmend_format::item::{CHUNK_BYTES, CONTENT};
 
-use crate::tree::Tree;
-use crate::txn::Edit;
+use crate::inode::tree::Tree;
+use crate::inode::txn::Edit;
 use crate::{Error, Result};
 
 impl Tree<'_> {

@@ -4,9 +4,9 @@
 //! the loss before the lock can go, which makes an `fsync` on any node fail: once through each handle that was
 //! opened before the loss was first reported. Handles on this node also hear the reason when they are closed.
 
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
-use crate::txn::Edit;
 use crate::{Error, Fs, Handle, Result};
 
 impl Fs {
@@ -15,7 +15,7 @@ impl Fs {
         tracing::error!("buffered writes to inode {} are lost: {error}", locked.id);
         self.tell_handles(locked, error);
         if matches!(error, Error::Stopped | Error::Disk(allmend_device::Error::Fenced)) {
-            return self.buffered.met_fence.set(true);
+            return self.met_fence.set(true);
         }
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space).owed();
@@ -24,7 +24,7 @@ impl Fs {
         edit.touch(now());
         // Only a journal that has failed refuses this, and then the lock waits for the replay.
         if self.commit([edit]).await.is_err() {
-            self.buffered.met_fence.set(true);
+            self.met_fence.set(true);
         }
     }
 

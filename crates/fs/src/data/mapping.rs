@@ -8,8 +8,8 @@ use allmend_format::{BlockAddr, Damage, Extent};
 
 use super::BLOCK;
 use crate::inode::Exclusive;
-use crate::tree::Tree;
-use crate::txn::{Edit, Fate};
+use crate::inode::tree::Tree;
+use crate::inode::txn::{Edit, Fate};
 use crate::{Error, Result};
 
 impl Tree<'_> {
@@ -24,7 +24,7 @@ impl Tree<'_> {
         }
         let mut end = 0;
         let decode = |key, value: &[u8]| {
-            let mapping = Mapping::decode(key, value, &self.fs.superblock)?;
+            let mapping = Mapping::decode(key, value, &self.cache.superblock)?;
             if mapping.index < std::mem::replace(&mut end, mapping.end()) {
                 return Err(Damage::Malformed("its mappings overlap"));
             }
@@ -127,7 +127,7 @@ impl<'a> Edit<'a> {
             Ok(false) => {}
             // The first mapping begins within the size, and there is no room to cut it. To shorten it takes none.
             Err(Error::NoSpace) => {
-                *self = Self::new(self.tree.fs, locked, self.space);
+                *self = Self::new(self.tree.cache, locked, self.space);
                 if let Some(cut) = self.unmap_next(past_size).await? {
                     self.free(cut.extent);
                 }

@@ -23,26 +23,17 @@ use std::ops::Range;
 
 use allmend_format::BLOCK_BYTES;
 
-pub(crate) use buffer::{Buffer, Buffered};
+pub(crate) use buffer::Buffered;
 pub use handle::Handle;
 pub(crate) use handle::OpenFile;
 pub(crate) use prefetched::Prefetched;
 pub use size_notice::Growth;
-pub(crate) use size_notice::Openers;
+
+use crate::inode::{Buffer, overlay};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
 /// The numbers of the blocks that hold any of `bytes`.
 fn blocks_of(bytes: Range<u64>) -> Range<u64> {
     bytes.start / BLOCK..bytes.end.div_ceil(BLOCK)
-}
-
-/// Copies what `source`, which lies at `source_offset` in a file, has of `target` at `target_offset`.
-fn overlay(target: &mut [u8], target_offset: u64, source: &[u8], source_offset: u64) {
-    let start = target_offset.max(source_offset);
-    let end = (target_offset + target.len() as u64).min(source_offset + source.len() as u64);
-    if start < end {
-        let within = |offset: u64| (start - offset) as usize..(end - offset) as usize;
-        target[within(target_offset)].copy_from_slice(&source[within(source_offset)]);
-    }
 }

@@ -15,10 +15,10 @@ use allmend_format::inode::{Flag, Hole};
 use allmend_format::item::Mapping;
 
 use super::BLOCK;
+use crate::inode::tree::Tree;
+use crate::inode::txn::{Edit, Fate};
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
-use crate::tree::Tree;
-use crate::txn::{Edit, Fate};
 use crate::{Error, Fs, Result};
 
 impl Fs {
@@ -97,6 +97,24 @@ impl Fs {
         self.commit([edit]).await.map(drop)
     }
 
+    /// Finishes the unfinished hole of `bytes` in the file that is `locked`, as far as one transaction goes.
+    pub(crate) async fn finish_hole(
+        &self,
+        edit: &mut Edit<'_>,
+        locked: &Exclusive,
+        bytes: Range<u64>,
+    ) -> Result<()> {
+        if !edit.clear_blocks(inner_blocks(&bytes), locked.fields().hole.keeps_blocks != 0).await? {
+            return Ok(());
+        }
+        self.store_as_read(locked, edges(&bytes).map(|edge| edge.start / BLOCK)).await?;
+        edit.fields().hole = Hole::default();
+        // If a crash brought the record back, it would hide a part of a later write.
+        edit.precedes_data = true;
+        edit.unlist_if_done();
+        Ok(())
+    }
+
     /// Fails if the disk will not write the blocks at the edges of `bytes`. They are written with what they hold, so
     /// even a write that fails changes nothing.
     async fn expect_writable_edges(&self, locked: &Exclusive, bytes: &Range<u64>) -> Result<()> {
@@ -132,19 +150,6 @@ impl Fs {
 }
 
 impl Edit<'_> {
-    /// Finishes the unfinished hole of `bytes` in the file that is `locked`, as far as one transaction goes.
-    pub async fn finish_hole(&mut self, locked: &Exclusive, bytes: Range<u64>) -> Result<()> {
-        if !self.clear_blocks(inner_blocks(&bytes), locked.fields().hole.keeps_blocks != 0).await? {
-            return Ok(());
-        }
-        self.tree.fs.store_as_read(locked, edges(&bytes).map(|edge| edge.start / BLOCK)).await?;
-        self.fields().hole = Hole::default();
-        // If a crash brought the record back, it would hide a part of a later write.
-        self.precedes_data = true;
-        self.unlist_if_done();
-        Ok(())
-    }
-
     /// Frees `blocks`, or keeps them as unwritten, as far as one transaction goes. True if that was all.
     async fn clear_blocks(&mut self, blocks: Range<u64>, keeps: bool) -> Result<bool> {
         if blocks.is_empty() {

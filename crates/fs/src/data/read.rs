@@ -12,8 +12,8 @@ use futures::future::try_join_all;
 use super::size_notice::Growth;
 use super::{BLOCK, blocks_of, overlay};
 use crate::inode::Shared;
+use crate::inode::tree::Tree;
 use crate::silent::restart_if_void;
-use crate::tree::Tree;
 use crate::{Error, Fs, Handle, Result, Seek};
 
 impl Fs {

@@ -8,9 +8,9 @@ use allmend_format::inode::{Flag, Hole, SIZE_MAX};
 use allmend_format::item::Mapping;
 
 use super::{BLOCK, blocks_of};
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
-use crate::txn::Edit;
 use crate::{Allocate, Caller, Error, Fs, Growth, Handle, Result, Root, interrupt};
 
 /// The most that one step of a preallocation asks for, so that a pool need not hold all of it.

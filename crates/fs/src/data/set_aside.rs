@@ -21,10 +21,10 @@ use bytes::Bytes;
 use super::write::split_blocks;
 use super::write_back::Order;
 use super::{BLOCK, blocks_of};
+use crate::inode::tree::Tree;
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
-use crate::tree::Tree;
-use crate::txn::Edit;
 use crate::{Error, Fs, Result, interrupt};
 
 /// How many blocks of zeros are written at a time.
@@ -42,7 +42,7 @@ const SPARE_BYTES: usize = 4 * MAPPING_BYTES;
 impl Edit<'_> {
     /// How much `leaf` must have left when it has taken an item.
     pub fn spare_bytes(&self, leaf: Node<'_>, key: u64, value: &[u8]) -> usize {
-        let (fields, superblock) = (self.tree.root.inode(), &self.tree.fs.superblock);
+        let (fields, superblock) = (self.tree.root.inode(), &self.tree.cache.superblock);
         let past_size = blocks_of(0..fields.size.get()).end..=*CONTENT.end();
         let is_set_aside = |(key, value): (u64, &[u8])| {
             past_size.contains(&key) && Mapping::decode(key, value, superblock).is_ok_and(|it| !it.written)

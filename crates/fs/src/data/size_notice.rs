@@ -12,7 +12,6 @@
 //! They are told that it has shrunk too, but only for the sake of an append's offset and of `RLIMIT_FSIZE`. No bytes
 //! depend on that, so it is not waited for long.
 
-use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,20 +20,12 @@ use allmend_format::{FileId, NodeId, Protocols};
 use futures::FutureExt;
 use futures::future::join_all;
 
-use crate::inode::{Exclusive, Inode};
+use crate::inode::{Exclusive, Inode, Openers};
 use crate::{Fs, Result, interrupt, peers};
 
 const CATCH_UP_BATCH: usize = 64;
 
 const SHRINKING_PATIENCE: Duration = Duration::from_secs(1);
-
-/// The other nodes that may have a file open. None can be added while its lock stays here exclusively.
-pub(crate) struct Openers {
-    nodes: RefCell<Vec<NodeId>>,
-    /// The size that all of them are known to have reached. It lags while an announcement is on its way, and
-    /// after a call that extended the file has failed.
-    size: Cell<u64>,
-}
 
 /// A new size that other nodes have yet to hear of.
 #[derive(Default)]

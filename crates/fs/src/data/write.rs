@@ -9,10 +9,10 @@ use allmend_journal::{Cover, Promise};
 
 use super::write_back::Order;
 use super::{BLOCK, blocks_of};
+use crate::inode::tree::Tree;
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
-use crate::tree::Tree;
-use crate::txn::Edit;
 use crate::{Caller, Error, Fs, Growth, Handle, Result, Root, WriteAt, interrupt};
 
 /// A writer writes its file back once that file has buffered this much.
@@ -140,7 +140,7 @@ impl Fs {
             let space = Reservation::empty(&self.pool);
             let mut edit = Edit::new(self, &locked, &space);
             match hole {
-                Some(bytes) => Box::pin(edit.finish_hole(&locked, bytes)).await?,
+                Some(bytes) => Box::pin(self.finish_hole(&mut edit, &locked, bytes)).await?,
                 None => Box::pin(edit.finish_trimming(&locked)).await?,
             }
             Box::pin(self.commit([edit])).await?;

@@ -6,7 +6,7 @@
 //!
 //! So each inode remembers the last such transaction that it [rests on](super::Inode::rests_on), and the
 //! ordinary ways to lock one wait for that. To wait with a busy directory locked would end the batching. The
-//! calls that mind run in [`Fs::provisionally`], which waits afterwards. There is no third way to an inode.
+//! calls that mind run in [`InodeCache::provisionally`], which waits afterwards. There is no third way to an inode.
 
 use std::cell::Cell;
 
@@ -15,12 +15,13 @@ use allmend_format::FileId;
 use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 
+use super::InodeCache;
 use super::{Exclusive, Inode, Shared};
-use crate::{Fs, Result};
+use crate::Result;
 
-/// The right to use inodes whose state a crash could still undo. It exists only within [`Fs::provisionally`].
+/// The right to use inodes whose state a crash could still undo. It exists only within [`InodeCache::provisionally`].
 pub(crate) struct Provisional<'a> {
-    fs: &'a Fs,
+    cache: &'a InodeCache,
     /// The last transaction that the outcome depends on.
     rests_on: Cell<Lsn>,
 }
@@ -38,7 +39,7 @@ impl Provisional<'_> {
         guard: Guard,
         last_change: impl FnOnce(&Inode) -> Lsn,
     ) -> Result<Shared> {
-        let locked = self.fs.load_at_once(file, guard).await?;
+        let locked = self.cache.load_at_once(file, guard).await?;
         self.rest_on(locked.rests_on.get().min(last_change(&locked)));
         Ok(locked)
     }
@@ -55,14 +56,14 @@ impl Provisional<'_> {
     }
 }
 
-impl Fs {
+impl InodeCache {
     /// Runs `work`, and returns its outcome once all that it has seen is durable. That includes an error, which
     /// can tell as much about a directory as an answer does.
     pub(crate) async fn provisionally<T>(
         &self,
         work: impl AsyncFnOnce(&Provisional<'_>) -> Result<T>,
     ) -> Result<T> {
-        let provisional = Provisional { fs: self, rests_on: Cell::default() };
+        let provisional = Provisional { cache: self, rests_on: Cell::default() };
         let outcome = work(&provisional).await;
         self.await_durable(provisional.rests_on.get()).await?;
         outcome

@@ -11,10 +11,10 @@ use allmend_locks::Mode;
 use rustc_hash::FxHashSet;
 
 use super::entries::Target;
+use crate::inode::tree::Tree;
+use crate::inode::txn::Edit;
 use crate::inode::{Provisional, now};
 use crate::space::Reservation;
-use crate::tree::Tree;
-use crate::txn::Edit;
 use crate::{Caller, Capability, EXECUTE, Error, Fs, Lock, Result};
 
 /// The files that root has been shown although their inodes are damaged. Any other id that leads to no inode is

@@ -8,8 +8,8 @@ use allmend_format::{Damage, FileId};
 
 use serde::{Deserialize, Serialize};
 
-use crate::tree::Tree;
-use crate::txn::Edit;
+use crate::inode::tree::Tree;
+use crate::inode::txn::Edit;
 use crate::{Error, Result};
 
 /// What a name stands for.
@@ -42,8 +42,8 @@ impl Tree<'_> {
 
     /// The key of the entry `name` and its target; or, if there is none, a key that it could have.
     pub async fn locate(&self, name: &[u8]) -> Result<(u64, Option<Target>)> {
-        self.fs.directories.shown.note(self.root.owner().as_file(), name);
-        let keys = DirEntry::keys(name, &self.fs.superblock);
+        self.cache.namespace().note_read(self.root.owner().as_file(), name);
+        let keys = DirEntry::keys(name, &self.cache.superblock);
         let mut vacant = *keys.start();
         let visit = |key: u64, value: &[u8]| {
             let entry = DirEntry::decode(value)?;
@@ -51,7 +51,7 @@ impl Tree<'_> {
                 vacant += u64::from(key == vacant);
                 return Ok(ControlFlow::Continue(()));
             }
-            if !self.fs.is_plausible(entry.file) || entry.file == self.root.owner().as_file() {
+            if !self.cache.is_plausible(entry.file) || entry.file == self.root.owner().as_file() {
                 return Err(Damage::Malformed("it names a file that cannot be there"));
             }
             Ok(ControlFlow::Break((key, Some(Target { file: entry.file, kind: entry.kind }))))

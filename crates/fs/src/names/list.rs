@@ -8,8 +8,8 @@ use allmend_format::inode::FileKind;
 use allmend_format::item::{CONTENT, DirEntry};
 
 use crate::inode::Shared;
+use crate::inode::tree::Tree;
 use crate::silent::restart_if_void;
-use crate::tree::Tree;
 use crate::{Fs, Listed, Result};
 
 impl Fs {

@@ -7,10 +7,10 @@ use allmend_locks::Mode;
 
 use super::entries::{Target, check_name};
 use super::owner::{Asker, Description, Reach};
+use crate::inode::tree::Tree;
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
-use crate::tree::Tree;
-use crate::txn::Edit;
 use crate::{
     Caller, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Permissions, Result, Root, SetAttr,
 };

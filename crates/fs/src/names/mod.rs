@@ -20,9 +20,15 @@ mod scope;
 mod shown;
 mod unnamed;
 
+use allmend_format::FileId;
+use futures::future::LocalBoxFuture;
+
+use crate::inode::{Exclusive, Namespace};
+use crate::{Fs, Result};
+
 pub use make::LINKS_MAX;
 pub use moves::{Place, Presence};
-pub(crate) use owner::{Consulted, KnownNames, Name, Ownership, Question};
+pub(crate) use owner::{Consulted, Question};
 
 /// What a node knows of directories, besides the inodes whose locks it has.
 #[derive(Default)]
@@ -37,4 +43,22 @@ pub(crate) struct Directories {
     shown: shown::Shown,
     moves: moves::Moves,
     pub walks: prefetch::Walks,
+}
+
+impl Namespace for Fs {
+    fn resolve(&self, locked: Exclusive) -> LocalBoxFuture<'_, Result<Option<Exclusive>>> {
+        Box::pin(self.resolve_left_behind(locked))
+    }
+
+    fn is_known_to_exist(&self, file: FileId) -> bool {
+        file == self.root() || self.is_open(file) || self.directories.damaged.contains(file)
+    }
+
+    fn note_read(&self, dir: FileId, name: &[u8]) {
+        self.directories.shown.note(dir, name);
+    }
+
+    fn prefetch_trail(&self, trail: Vec<FileId>) {
+        self.follow(trail);
+    }
 }

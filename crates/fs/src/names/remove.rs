@@ -7,9 +7,9 @@ use allmend_format::{FileId, NodeId};
 use super::entries::check_name;
 use super::owner::{Asker, Call};
 use super::scope::Origin;
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
-use crate::txn::Edit;
 use crate::{Caller, Error, Fs, Renamed, Result, Root};
 
 impl Fs {

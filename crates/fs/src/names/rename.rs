@@ -15,9 +15,9 @@ use super::entries::check_name;
 use super::owner::{Asker, Call, TRIES_MAX};
 use super::remove::expect_removable;
 use super::scope::Origin;
+use crate::inode::txn::Edit;
 use crate::inode::{Provisional, now};
 use crate::space::Reservation;
-use crate::txn::Edit;
 use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, Root, WRITE};
 
 /// The old name and the new, each as directory and name.

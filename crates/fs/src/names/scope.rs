@@ -17,8 +17,8 @@ use rustc_hash::FxHashMap;
 use super::entries::Target;
 use super::lineage::Lineage;
 use super::owner::{CallId, TRIES_MAX};
+use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Provisional, Shared};
-use crate::tree::Tree;
 use crate::{Error, Fs, Lock, Result};
 
 /// How long one directory is held at least while another is waited for.

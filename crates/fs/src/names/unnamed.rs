@@ -4,7 +4,7 @@
 //! linked, once, on the node that has it open. The sweep then finds that it has a name, and stops listing it.
 
 use super::owner::Description;
-use crate::txn::Fate;
+use crate::inode::txn::Fate;
 use crate::{Attr, Caller, FileId, Fs, Handle, NewFile, Result};
 
 impl Fs {

@@ -15,10 +15,11 @@ use allmend_format::ledger::Entry;
 use allmend_format::{Block, BlockKind, Damage, Extent, Slot};
 use futures::future::try_join_all;
 
+use super::Allocator;
 use super::Ledger;
 use super::groups::Busy;
 use super::orphan::is_only_nameless;
-use crate::{Error, Fs, Lock, Result};
+use crate::{Error, Lock, Result};
 
 /// How long a slot is left alone after the view changes. An owner that is back by then keeps its ledger.
 const DELAY: Duration = Duration::from_secs(2);
@@ -40,7 +41,7 @@ pub(super) enum Left {
     Space,
 }
 
-impl Fs {
+impl Allocator {
     /// Adopts ownerless ledgers after each change of the view. This is the job of the first active member;
     /// if that one dies, the view changes again and the next one takes over. Runs for as long as the node
     /// does.

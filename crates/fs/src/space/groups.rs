@@ -14,8 +14,9 @@ use allmend_format::{Block, BlockKind, Extent, GroupId};
 use allmend_locks::{Guard, Mode};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::Allocator;
 use super::trade::{Group, TRADE_EXTENTS};
-use crate::{Error, Fs, Lock, Result};
+use crate::{Error, Lock, Result};
 
 /// How many headers are read at a time in the search for a group with room.
 const SCAN_GROUPS: u32 = 64;
@@ -35,7 +36,7 @@ pub(super) enum Busy {
     WaitForLiving,
 }
 
-impl Fs {
+impl Allocator {
     /// Takes `lock` exclusively. `None` if it is in use and `busy` says not to wait for it.
     pub(super) async fn lock_unless(&self, busy: Busy, lock: Lock) -> Result<Option<Guard>> {
         let (wait, mut views) = (self.take_lock(lock.key(), Mode::Exclusive), self.cluster.views());
@@ -57,7 +58,7 @@ impl Fs {
         self.borrow(1, usize::MAX, wanted).await
     }
 
-    /// [`Fs::borrow_any`], but in no piece under `piece_blocks`, and from no more than `tries` groups.
+    /// [`Allocator::borrow_any`], but in no piece under `piece_blocks`, and from no more than `tries` groups.
     pub(super) async fn borrow(
         &self,
         piece_blocks: u64,
@@ -258,7 +259,7 @@ impl Fs {
 }
 
 /// Whether some member may be holding locks that it will be slow to give up.
-pub(super) fn is_stalled(view: &View) -> bool {
+pub(crate) fn is_stalled(view: &View) -> bool {
     view.members.iter().any(|member| member.standing != Standing::Active)
 }
 

@@ -10,8 +10,9 @@ use allmend_format::{Block, BlockKind, Damage, Extent, FileId, Slot, Superblock}
 use allmend_journal::Change;
 use rustc_hash::FxHashMap;
 
+use super::Allocator;
 use super::extent_set::{Delta, ExtentSet};
-use crate::{Error, Fs, Result};
+use crate::{Error, Result};
 
 /// What one slot's ledger lists: the extents of its pool, and its orphans.
 #[derive(Clone)]
@@ -55,12 +56,12 @@ impl Ledger {
     }
 
     /// Reads the ledger of `slot`, whose lock the caller holds.
-    pub async fn read(fs: &Fs, slot: Slot) -> Result<Self> {
-        let mut ledger = Self::unread(&fs.superblock, slot);
-        for number in 0..fs.superblock.ledger_pages {
-            let addr = fs.superblock.ledger_page(slot, number);
-            let page = fs.read_block(addr, BlockKind::Ledger, slot.into()).await?;
-            ledger.index(fs, page).map_err(|damage| Error::corrupt(addr, damage))?;
+    pub async fn read(allocator: &Allocator, slot: Slot) -> Result<Self> {
+        let mut ledger = Self::unread(&allocator.superblock, slot);
+        for number in 0..allocator.superblock.ledger_pages {
+            let addr = allocator.superblock.ledger_page(slot, number);
+            let page = allocator.read_block(addr, BlockKind::Ledger, slot.into()).await?;
+            ledger.index(allocator, page).map_err(|damage| Error::corrupt(addr, damage))?;
             if ledger.cells.pages[0].ledger().summary.further_pages == number {
                 break;
             }
@@ -69,15 +70,17 @@ impl Ledger {
     }
 
     /// Takes in the next page that was read, and checks its entries.
-    fn index(&mut self, fs: &Fs, page: Block) -> Result<(), Damage> {
+    fn index(&mut self, allocator: &Allocator, page: Block) -> Result<(), Damage> {
         for (cell, number) in page.ledger().cells.iter().zip(self.pages() * PAGE_CELLS..) {
             let Some(entry) = cell.get() else {
                 self.cells.vacant.insert(number);
                 continue;
             };
             let sound = match entry {
-                Entry::Space(extent) => fs.superblock.group_of(extent).is_some() && !self.overlaps(extent),
-                Entry::Orphan(file) => fs.is_plausible(file) || file == fs.root(),
+                Entry::Space(extent) => {
+                    allocator.superblock.group_of(extent).is_some() && !self.overlaps(extent)
+                }
+                Entry::Orphan(file) => allocator.is_plausible(file) || file == allocator.superblock.root(),
             };
             if !sound || self.cells.filled.insert(entry, number).is_some() {
                 return Err(Damage::Malformed("it lists something impossible, or something twice"));

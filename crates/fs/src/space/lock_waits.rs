@@ -13,10 +13,11 @@ use std::collections::BTreeMap;
 
 use allmend_env as env;
 use allmend_format::FileId;
-use allmend_locks::{Guard, Key, Mode};
+use allmend_locks::Key;
 use tokio::sync::Notify;
 
-use crate::{Fs, Lock};
+use super::Allocator;
+use crate::Lock;
 
 /// A recall that has outlasted this many rounds is taken to be waiting for space. That is a second at the least.
 pub(super) const STUCK_ROUNDS: u32 = 40;
@@ -106,25 +107,19 @@ pub(super) async fn without_file_locks<T>(work: impl Future<Output = T>) -> T {
     allmend_locks::never_waiting_for(is_file, work).await
 }
 
-impl Fs {
-    /// The exclusive lock of `file`, if neither taking it nor resolving a prepared link means a wait.
-    pub(crate) fn lock_at_once(&self, file: FileId) -> Option<Guard> {
-        let is_ready = self.inodes.borrow().get(&file).is_some_and(|inode| !inode.is_prepared());
-        is_ready.then(|| self.locks.lock_cached(Lock::File(file).key(), Mode::Exclusive))?
-    }
-
+impl Allocator {
     /// Has a task do `work`, which waits for the lock of `file`, unless one is already out for that `prize`.
-    pub(crate) fn leave_to_task(&self, file: FileId, prize: Prize, work: impl AsyncFnOnce(&Fs) + 'static) {
+    pub(crate) fn leave_to_task(&self, file: FileId, prize: Prize, work: impl Future<Output = ()> + 'static) {
         let waits = &self.lock_waits;
         if waits.is_awaited(file, prize) || !self.is_trading() {
             return;
         }
         waits.waits.borrow_mut().insert((file, prize), waits.round.get());
-        let fs = self.strong();
+        let allocator = self.strong();
         env::spawn(async move {
-            work(&fs).await;
-            fs.lock_waits.waits.borrow_mut().remove(&(file, prize));
-            fs.lock_waits.ended.notify_waiters();
+            work.await;
+            allocator.lock_waits.waits.borrow_mut().remove(&(file, prize));
+            allocator.lock_waits.ended.notify_waiters();
         });
     }
 }

@@ -9,7 +9,6 @@
 
 mod adopt;
 mod extent_set;
-mod freed;
 mod groups;
 mod ledger;
 mod lock_waits;
@@ -28,11 +27,88 @@ mod unmap;
 mod usage;
 mod waiters;
 
-pub(crate) use freed::Freed;
-pub(crate) use ledger::Ledger;
-pub(crate) use lock_waits::{LockWaits, Prize};
-pub(crate) use orphan::{Orphans, has_unfinished_work};
-pub(crate) use pool::{Claim, Pool, Reservation};
-pub use unmap::Unmapping;
-pub(crate) use usage::Census;
-pub use usage::read_usage;
+use std::cell::RefCell;
+use std::ops::Deref;
+use std::rc::{Rc, Weak};
+
+use allmend_format::group::BITMAP_BLOCKS;
+use allmend_format::{FileId, GroupId};
+use allmend_locks::Guard;
+use futures::future::LocalBoxFuture;
+
+pub(crate) use self::groups::is_stalled;
+pub(crate) use self::ledger::Ledger;
+pub(crate) use self::lock_waits::{LockWaits, Prize};
+pub(crate) use self::orphan::{Orphans, Outcome, has_unfinished_work};
+pub(crate) use self::pool::{Claim, Pool, Reservation};
+pub use self::unmap::Unmapping;
+pub use self::usage::read_usage;
+use crate::volume::Volume;
+use crate::{Error, Result};
+
+/// This node's free space and orphans. It cannot load an inode: it reaches files only through [`Files`].
+pub struct Allocator {
+    this: Weak<Self>,
+    volume: Volume,
+    files: Weak<dyn Files>,
+    pub(crate) ledger: RefCell<Ledger>,
+    pub(crate) pool: Rc<Pool>,
+    pub(crate) orphans: Orphans,
+    pub(crate) lock_waits: LockWaits,
+    census: usage::Census,
+}
+
+/// What the allocator needs of the files that use its space. None of it waits for a file's lock.
+pub(crate) trait Files {
+    /// Whether this node has `file` open.
+    fn is_open(&self, file: FileId) -> bool;
+
+    /// How many blocks of buffered writes have no place on the disk yet.
+    fn unplaced_blocks(&self) -> u64;
+
+    /// Writes back every buffer, which ends its reservation.
+    fn empty_buffers(&self) -> LocalBoxFuture<'_, ()>;
+
+    /// The exclusive lock of `file`, if it can be had and used without a wait.
+    fn try_lock(&self, file: FileId) -> Option<Guard>;
+
+    /// Does one transaction's worth of what is left to do for the orphan `file`, which `guard` locks exclusively.
+    fn work_off(&self, file: FileId, guard: Guard) -> LocalBoxFuture<'_, Result<Outcome>>;
+}
+
+impl Allocator {
+    pub(crate) fn new(volume: Volume, files: Weak<dyn Files>) -> Rc<Self> {
+        let (superblock, slot) = (&volume.superblock, volume.cluster.me().slot);
+        // All pools together hold a small part of the volume, and each slot starts in groups of its own.
+        let pool_blocks =
+            (superblock.space_blocks() / u64::from(superblock.slots) / 64).clamp(64, 2 * BITMAP_BLOCKS);
+        let home_group = GroupId(superblock.open_groups * u32::from(slot.0) / u32::from(superblock.slots));
+        let ledger = RefCell::new(Ledger::unread(superblock, slot));
+        Rc::new_cyclic(|this| Self {
+            this: this.clone(),
+            volume,
+            files,
+            ledger,
+            pool: Pool::new(pool_blocks, home_group),
+            orphans: Orphans::default(),
+            lock_waits: LockWaits::default(),
+            census: usage::Census::default(),
+        })
+    }
+
+    fn files(&self) -> Result<Rc<dyn Files>> {
+        self.files.upgrade().ok_or(Error::Stopped)
+    }
+
+    fn strong(&self) -> Rc<Self> {
+        self.this.upgrade().expect("a call is running on it")
+    }
+}
+
+impl Deref for Allocator {
+    type Target = Volume;
+
+    fn deref(&self) -> &Volume {
+        &self.volume
+    }
+}

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{self as env, Instant, Pace, failpoint};
+use allmend_env::{self as env, Instant, Pace};
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, Inode};
 use allmend_locks::Guard;
@@ -19,12 +19,11 @@ use futures::StreamExt;
 use rustc_hash::FxHashSet;
 use tokio::sync::{Notify, Semaphore};
 
+use super::Allocator;
 use super::groups::{Busy, is_stalled};
 use super::lock_waits::without_file_locks;
-use super::{Ledger, Prize, Reservation};
-use crate::inode::Exclusive;
-use crate::txn::{Edit, Fate};
-use crate::{Error, Fs, Interrupt, Lock, Result};
+use super::{Ledger, Prize};
+use crate::{Error, Interrupt, Lock, Result};
 
 /// How long an unlinked file stays. A program that has just looked its name up can still open it, unless
 /// its remover is at his limit (see `room`).
@@ -90,6 +89,11 @@ impl Orphans {
         self.schedule(file, RETRY_MAX);
     }
 
+    /// Notes that `file` has nothing to free for as long as it is open.
+    pub fn note_nameless(&self, file: FileId) {
+        self.nameless.borrow_mut().insert(file);
+    }
+
     pub(super) fn left_by_last_sweep(&self) -> usize {
         self.left.get()
     }
@@ -119,7 +123,7 @@ pub(crate) fn has_unfinished_work(fields: &Inode) -> bool {
 }
 
 /// How a look at an orphan ended.
-enum Outcome {
+pub(crate) enum Outcome {
     /// It is no longer listed.
     Done,
     /// One transaction's worth of work was done, and more may be left.
@@ -132,7 +136,7 @@ enum Outcome {
     Away,
 }
 
-impl Fs {
+impl Allocator {
     /// Works off each orphan when it is due. Runs for as long as the node does.
     pub(crate) async fn sweep_orphans(self: Rc<Self>) {
         loop {
@@ -201,7 +205,7 @@ impl Fs {
 
     /// Does what can be done for an orphan without waiting for its lock.
     async fn look_at(&self, file: FileId) -> Result<Outcome> {
-        let outcome = self.work_off(file, async || Ok(self.lock_at_once(file))).await?;
+        let outcome = self.work_off(file, async || Ok(self.files()?.try_lock(file))).await?;
         let may_skip = matches!(outcome, Outcome::Away) && self.orphans.nameless.borrow().contains(&file);
         // A recall would have that node write back its mapped pages, to no purpose.
         Ok(if may_skip && self.seems_open(file).await? { Outcome::InUse } else { outcome })
@@ -212,10 +216,13 @@ impl Fs {
         if self.lock_waits.is_awaited(file, Prize::Orphan) {
             return self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX));
         }
-        self.leave_to_task(file, Prize::Orphan, async move |fs| {
-            let _permit = fs.orphans.fetches.acquire().await;
-            let outcome = fs.work_off(file, || fs.lock_unless(Busy::WaitForLiving, Lock::File(file))).await;
-            fs.note_outcome(file, waited, outcome);
+        let allocator = self.strong();
+        self.leave_to_task(file, Prize::Orphan, async move {
+            let _permit = allocator.orphans.fetches.acquire().await;
+            let outcome = allocator
+                .work_off(file, || allocator.lock_unless(Busy::WaitForLiving, Lock::File(file)))
+                .await;
+            allocator.note_outcome(file, waited, outcome);
         });
     }
 
@@ -238,11 +245,7 @@ impl Fs {
         while self.ledger.borrow().lists(file) {
             self.room_to_free().await?;
             let Some(guard) = lock().await? else { return Ok(Outcome::Away) };
-            let step = match self.load_orphan(file, guard).await {
-                Ok(locked) => self.work_off_step(&locked).await,
-                Err(error) => Err(error),
-            };
-            match step {
+            match self.files()?.work_off(file, guard).await {
                 Ok(Outcome::Progress) | Err(Error::Crowded(_)) => env::yield_now().await,
                 // Either another slot listed it too and has deleted it, or it is damaged and is left to
                 // fsck.
@@ -253,61 +256,9 @@ impl Fs {
         Ok(Outcome::Done)
     }
 
-    /// Trims the file, unlists it or deletes it, as far as one transaction goes.
-    async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
-        self.resolve_by_looking(locked).await?;
-        let (file, fields) = (locked.id, locked.fields());
-        let space = Reservation::empty(&self.pool);
-        let mut edit = Edit::new(self, locked, &space);
-        let (mut access, mut last) = (None, None);
-        if fields.has(Flag::Trimming) {
-            edit.finish_trimming(locked).await?;
-        } else if let Some(bytes) = fields.unfinished_hole()
-            && (fields.links != 0 || self.is_open_anywhere(locked).await?)
-        {
-            edit.finish_hole(locked, bytes).await?;
-        } else if fields.links != 0 {
-            edit.fate = Fate::Unlisted;
-        } else if self.is_open_anywhere(locked).await? {
-            env::reached("an orphan was still open");
-            self.orphans.nameless.borrow_mut().insert(file);
-            // To ask a silent node would hold up the sweep.
-            let is_sure =
-                self.is_open(file) || !is_stalled(&self.cluster.view()) && self.seems_open(file).await?;
-            return Ok(if is_sure { Outcome::InUse } else { Outcome::InDoubt });
-        } else {
-            if fields.has(Flag::Described) {
-                let Some(guard) = self.try_end_access(file).await? else { return Ok(Outcome::InUse) };
-                access = Some(guard);
-            }
-            last = (!fields.has(Flag::Deleting)).then(|| self.last_fields(locked));
-            edit.fields().set(Flag::Deleting, true);
-            if edit.empty().await? {
-                edit.fate = Fate::Deleted;
-            }
-        }
-        let (fate, is_deleting) = (edit.fate, edit.fields().has(Flag::Deleting));
-        failpoint("fs.orphan.before_commit").await;
-        self.commit([edit]).await?;
-        last.inspect(|last| self.freed.remember(file, last));
-        if is_deleting {
-            self.take_buffer(locked);
-        }
-        if fate == Fate::Deleted {
-            self.locks.forget(Lock::File(file).key());
-            access.inspect(|access| self.locks.forget(access.key()));
-        }
-        failpoint("fs.orphan.after_commit").await;
-        Ok(Outcome::Progress)
-    }
-
-    pub(super) async fn is_open_anywhere(&self, file: &Exclusive) -> Result<bool> {
-        Ok(self.is_open(file.id) || self.locks.pinned_elsewhere(file.guard()).await?)
-    }
-
-    /// A guess at [`Fs::is_open_anywhere`] that needs no lock.
-    pub(super) async fn seems_open(&self, file: FileId) -> Result<bool> {
-        Ok(self.is_open(file) || self.locks.seems_pinned_elsewhere(Lock::File(file).key()).await?)
+    /// A guess, which needs no lock, at whether any node has `file` open.
+    pub(crate) async fn seems_open(&self, file: FileId) -> Result<bool> {
+        Ok(self.files()?.is_open(file) || self.locks.seems_pinned_elsewhere(Lock::File(file).key()).await?)
     }
 
     /// Takes `file` off this node's list of orphans, without touching the file.

@@ -22,13 +22,14 @@ use allmend_locks::Mode;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use super::Allocator;
 use super::Reservation;
 use super::adopt::Left;
 use super::groups::{Busy, is_stalled};
 use super::lock_waits::without_file_locks;
 use super::ration::{Plan, Ration, Report, Share, Stock, share_out};
 use crate::peers::{RATION, RECLAIM};
-use crate::{Error, Fs, Lock, Result};
+use crate::{Error, Lock, Result};
 
 /// For this long after it was called in, a node takes no more space than it needs. If space is scarce, it
 /// takes only its ration.
@@ -50,7 +51,7 @@ struct Reclaim {
     keep_blocks_max: u64,
 }
 
-impl Fs {
+impl Allocator {
     /// Leads rounds whenever calls on this node starve. Runs for as long as the node does.
     pub(crate) async fn lead_reclaims(self: Rc<Self>) {
         loop {
@@ -158,16 +159,18 @@ impl Fs {
 
     /// Answers the two questions of another node's rounds.
     pub(crate) fn serve_reclaims(&self) {
-        self.serve(RECLAIM, async |fs, _, terms| {
-            if let Some(_turn) = fs.trading_turn()
-                && let Ok(report) = fs.free_and_report(terms).await
+        self.serve_from(self.this.clone(), RECLAIM, async |allocator, _, terms| {
+            if let Some(_turn) = allocator.trading_turn()
+                && let Ok(report) = allocator.free_and_report(terms).await
             {
                 return report;
             }
             // A node that is leaving or stopping says nothing: the leader learns that it has gone.
-            fs.fall_silent().await
+            allocator.fall_silent().await
         });
-        self.serve(RATION, async |fs, _, ration| fs.take_ration(&ration).await);
+        self.serve_from(self.this.clone(), RATION, async |allocator, _, ration| {
+            allocator.take_ration(&ration).await
+        });
     }
 
     /// Frees all that this node can, serves its own waiters from that, and reports what it has and still
@@ -181,7 +184,9 @@ impl Fs {
         pool.frugal_until.set(env::now() + FRUGAL);
         let _tending = pool.tending.lock().await;
         self.lock_waits.begin_round();
-        self.write_back_for_round().await;
+        if let Some(files) = self.files.upgrade() {
+            files.empty_buffers().await;
+        }
         let open_orphans = self.sweep_all(Busy::Skip).await.len() as u64;
         // Taken before the quarantine ends, so that what a task has freed is counted if the task is not.
         let lock_wait_rounds = self.lock_waits.oldest_wait_rounds();

@@ -12,11 +12,11 @@ use std::time::Duration;
 
 use allmend_env as env;
 
+use super::Allocator;
 use super::groups::{Busy, is_stalled};
 use super::tend::FRAGMENTS_MAX;
 use super::{Ledger, Orphans};
-use crate::inode::Exclusive;
-use crate::{Error, Fs, Lack, Result};
+use crate::{Error, Lack, Result};
 
 // Each limit is in 32nds of the ledger's cells.
 
@@ -72,7 +72,7 @@ impl Ledger {
     }
 }
 
-impl Fs {
+impl Allocator {
     /// Turns back a call whose transaction would fill cells, and list an orphan if it `lists`, unless there is
     /// room to spare.
     pub(crate) fn expect_room(&self, lists: bool) -> Result<()> {
@@ -81,18 +81,6 @@ impl Fs {
             return Err(Error::Crowded(Lack::Orphan { open_for: None }));
         }
         if ledger.len() > ledger.share(ENTRIES_MAX) { Err(Error::Crowded(Lack::Cells)) } else { Ok(()) }
-    }
-
-    /// Turns back a call of user `uid` that would take the last name of `file`, if that is open and he may have
-    /// too many such orphans. If it is not open, it gets no grace: an open during that would take him past his limit.
-    pub(crate) async fn expect_room_for_orphan(&self, file: &Exclusive, uid: u32) -> Result<()> {
-        let Err(crowded) = self.expect_room_for_open_orphan(uid) else { return Ok(()) };
-        if Box::pin(self.is_open_anywhere(file)).await? {
-            return Err(crowded);
-        }
-        // A directory that had an owner may still have to show its receipts.
-        file.ends_with_name.set(!file.id.is_directory());
-        Ok(())
     }
 
     /// The same for a call that would make a file that is open and has no name.

@@ -13,7 +13,8 @@ use std::time::Duration;
 use allmend_env::{self as env, Instant};
 use allmend_format::BLOCK_BYTES;
 
-use crate::{Fs, Result};
+use super::Allocator;
+use crate::Result;
 
 /// The length of run that is looked for first, unless the pool is too small for two. It is one write-back.
 const LONG_BLOCKS: u64 = 1024;
@@ -52,7 +53,7 @@ impl Runs {
     }
 }
 
-impl Fs {
+impl Allocator {
     /// Sees to it that a file which is growing to `bytes` finds a run in the pool, if it is large and there is
     /// one to be had. The caller holds no lock. It waits only if it has outrun the pool's tending.
     pub(crate) async fn stock_runs_for(&self, bytes: u64) -> Result<()> {

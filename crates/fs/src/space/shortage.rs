@@ -9,10 +9,11 @@ use std::time::Duration;
 
 use allmend_env as env;
 
+use super::Allocator;
 use super::Reservation;
 use super::groups::is_stalled;
 use super::ration::Ticket;
-use crate::{Error, Fs, Result};
+use crate::{Error, Result};
 
 /// How soon the groups are searched again while a dead node holds up the rounds. Each pause doubles the last.
 const POLL_MIN: Duration = Duration::from_millis(50);
@@ -22,7 +23,7 @@ const POLL_MAX: Duration = Duration::from_millis(800);
 /// a refusal does not tell all that it needs.
 const TREE_SLACK_BLOCKS: u64 = 2;
 
-impl Fs {
+impl Allocator {
     /// Runs `attempt` until it no longer fails for want of space or of room in the ledger, or there is none to be had.
     ///
     /// An attempt takes its own locks and has dropped them when it returns. That is what keeps

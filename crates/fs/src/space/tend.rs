@@ -9,8 +9,9 @@ use std::time::Duration;
 use allmend_env::{self as env, failpoint};
 use futures::future::try_join_all;
 
+use super::Allocator;
 use super::groups::Busy;
-use crate::{Fs, Result};
+use crate::Result;
 
 /// A pool in more pieces than this gives back the smallest, down to half as many.
 pub(super) const FRAGMENTS_MAX: usize = 1024;
@@ -21,7 +22,7 @@ const ROUND: Duration = Duration::from_millis(20);
 /// How long to leave the groups alone after a search that came up short.
 const BARREN: Duration = Duration::from_secs(5);
 
-impl Fs {
+impl Allocator {
     /// Tends the pool whenever it has been stirred. Runs for as long as the node does.
     pub(crate) async fn tend_pool(self: Rc<Self>) {
         loop {

@@ -18,8 +18,9 @@ use allmend_format::{BLOCK_BYTES, Extent, NodeId, Protocols};
 use bytes::Bytes;
 use tokio::sync::Notify;
 
+use super::Allocator;
 use crate::peers::{FULL, ROOM};
-use crate::{Error, Fs, Result};
+use crate::{Error, Result};
 
 /// How often the others are told that the disk is full, and for how long they believe it.
 const TELL_EVERY: Duration = Duration::from_millis(500);
@@ -38,7 +39,7 @@ impl FullElsewhere {
     }
 }
 
-impl Fs {
+impl Allocator {
     /// Whether this node or another finds the disk full.
     pub(super) fn is_room_wanted(&self) -> bool {
         self.journal.is_disk_full() || self.pool.full_elsewhere.was_heard_within(BELIEVE_FOR)
@@ -105,10 +106,14 @@ impl Fs {
     /// node does.
     pub(crate) async fn share_reserves(self: Rc<Self>) {
         self.journal.keep_reserve();
-        let fs = self.this.clone();
-        self.cluster.on_message(ROOM, move |_, _| _ = fs.upgrade().inspect(|fs| fs.journal.share_reserve()));
-        let fs = self.this.clone();
-        self.cluster.on_message(FULL, move |_, _| _ = fs.upgrade().inspect(|fs| fs.hear_that_disk_is_full()));
+        let allocator = self.this.clone();
+        self.cluster.on_message(ROOM, move |_, _| {
+            _ = allocator.upgrade().inspect(|allocator| allocator.journal.share_reserve())
+        });
+        let allocator = self.this.clone();
+        self.cluster.on_message(FULL, move |_, _| {
+            _ = allocator.upgrade().inspect(|allocator| allocator.hear_that_disk_is_full())
+        });
         tokio::select! {
             biased;
             _ = self.ask_while_starved() => {}

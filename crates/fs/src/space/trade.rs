@@ -13,8 +13,9 @@ use allmend_format::{Block, BlockKind, Damage, Extent, GroupId};
 use allmend_journal::Change;
 use allmend_locks::Guard;
 
+use super::Allocator;
 use super::Claim;
-use crate::{Error, Fs, Result};
+use crate::{Error, Result};
 
 /// How many extents change hands in one transaction. Each may touch a bitmap and three ledger pages.
 pub(super) const TRADE_EXTENTS: usize = 20;
@@ -28,7 +29,7 @@ pub(super) struct Group {
     pub _guard: Guard,
 }
 
-impl Fs {
+impl Allocator {
     /// Takes about `blocks` from bitmap number `index`, and says how many.
     pub(super) async fn borrow_once(
         &self,

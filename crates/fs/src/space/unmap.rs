@@ -24,10 +24,11 @@ use allmend_journal::Change;
 use allmend_locks::Guard;
 use tokio::sync::RwLockReadGuard;
 
+use super::Allocator;
 use super::extent_set::ExtentSet;
 use super::groups::Busy;
 use super::trade::{Group, rewritten};
-use crate::{Error, Fs, Lock, Result};
+use crate::{Error, Lock, Result};
 
 /// What a command costs of the rate at least, however few bytes it covers.
 const COMMAND: Duration = Duration::from_millis(1);
@@ -58,7 +59,7 @@ impl Default for Unmapping {
 
 /// This node's turn to send UNMAP, and what it owes for the commands so far.
 struct Pace<'a> {
-    fs: &'a Fs,
+    allocator: &'a Allocator,
     config: Unmapping,
     turn: Option<(Instant, Guard, RwLockReadGuard<'a, ()>)>,
     owed: Duration,
@@ -72,8 +73,8 @@ impl Pace<'_> {
             env::sleep(TURN / 10).await;
         }
         while self.turn.is_none() {
-            let running = self.fs.background_turn().ok_or(Error::Stopped)?;
-            let guard = self.fs.lock_unless(Busy::Skip, Lock::Unmapping).await?;
+            let running = self.allocator.background_turn().ok_or(Error::Stopped)?;
+            let guard = self.allocator.lock_unless(Busy::Skip, Lock::Unmapping).await?;
             self.turn = guard.map(|guard| (env::now(), guard, running));
             if self.turn.is_none() {
                 env::sleep(self.config.period / 64 * (1 + env::random() as u32 % 16)).await;
@@ -85,7 +86,7 @@ impl Pace<'_> {
 
     async fn unmap(&mut self, offset: u64, bytes: u64) -> Result<()> {
         failpoint("fs.unmap.before_command").await;
-        let outcome = self.fs.disk.unmap(offset, bytes).await;
+        let outcome = self.allocator.disk.unmap(offset, bytes).await;
         failpoint("fs.unmap.after_command").await;
         self.charge(bytes);
         match outcome {
@@ -96,20 +97,20 @@ impl Pace<'_> {
     }
 
     fn charge(&mut self, bytes: u64) {
-        self.fs.counters.unmapped_bytes.update(|count| count + bytes);
+        self.allocator.counters.unmapped_bytes.update(|count| count + bytes);
         self.owed += Duration::from_secs_f64(bytes as f64 / self.config.bytes_per_second as f64).max(COMMAND);
     }
 
     /// Gives up the configured rate for the rest of the round, and the debt from it, if the disk is full.
     fn hurry_if_room_is_wanted(&mut self) {
-        if self.config != WHEN_FULL && self.fs.is_room_wanted() {
+        if self.config != WHEN_FULL && self.allocator.is_room_wanted() {
             (self.config, self.owed) = (WHEN_FULL, COMMAND);
         }
     }
 
     /// Sleeps off what is owed, unless the node is going.
     async fn pay(&mut self) {
-        while !self.owed.is_zero() && self.fs.background_turn().is_some() {
+        while !self.owed.is_zero() && self.allocator.background_turn().is_some() {
             let step = self.owed.min(TURN);
             env::sleep(step).await;
             self.owed -= step;
@@ -122,7 +123,7 @@ impl Pace<'_> {
     }
 }
 
-impl Fs {
+impl Allocator {
     /// Gives back, once a period, what has been free for long enough. Runs for as long as the node does.
     pub(crate) async fn unmap_free_space(self: Rc<Self>, config: Unmapping) {
         let (mut surveyed_view, mut last_change) = (0, None);
@@ -137,7 +138,7 @@ impl Fs {
             } else {
                 config
             };
-            let mut pace = Pace { fs: &self, config, turn: None, owed: Duration::ZERO };
+            let mut pace = Pace { allocator: &self, config, turn: None, owed: Duration::ZERO };
             let is_idle = last_change.replace(self.journal.last()) == Some(self.journal.last());
             match self.unmap_round(&mut pace, is_idle, &mut surveyed_view).await {
                 Ok(()) => {}

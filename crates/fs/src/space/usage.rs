@@ -13,8 +13,9 @@ use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::Allocator;
 use crate::peers::TOTALS;
-use crate::{Fs, Result, Usage, read_superblock};
+use crate::{Result, Usage, read_superblock};
 
 /// How long the other nodes' figures are reused, and how long one is waited for.
 const FRESH: Duration = Duration::from_millis(100);
@@ -73,7 +74,7 @@ pub async fn read_usage(disk: &Disk) -> Option<Usage> {
     None
 }
 
-impl Fs {
+impl Allocator {
     /// How full the volume is. Other nodes' changes show within a tenth of a second, and a deleted
     /// file's blocks when they have been freed.
     pub async fn statfs(&self) -> Result<Usage> {
@@ -113,11 +114,12 @@ impl Fs {
     /// Buffered writes count as used: their space is promised.
     fn own_totals(&self) -> Option<Totals> {
         let mut totals = self.ledger.borrow().head().map(Totals::of)?;
-        totals.used_blocks = totals.used_blocks.saturating_add_unsigned(self.buffered.new_blocks.get());
+        let unplaced = self.files.upgrade().map_or(0, |files| files.unplaced_blocks());
+        totals.used_blocks = totals.used_blocks.saturating_add_unsigned(unplaced);
         Some(totals)
     }
 
     pub(crate) fn serve_totals(&self) {
-        self.serve(TOTALS, async |fs, _, (): ()| fs.own_totals());
+        self.serve_from(self.this.clone(), TOTALS, async |allocator, _, (): ()| allocator.own_totals());
     }
 }

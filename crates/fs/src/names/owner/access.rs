@@ -18,10 +18,10 @@ use allmend_locks::{Guard, Mode};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Consulted, KnownNames, Question};
-use crate::inode::{Exclusive, Inode, Provisional, Shared};
+use super::{Consulted, Question};
+use crate::inode::tree::Tree;
+use crate::inode::{Exclusive, Inode, KnownNames, Provisional, Shared};
 use crate::silent::restart_if_void;
-use crate::tree::Tree;
 use crate::{Fs, Lock, Permissions, Result, acl, peers};
 
 /// All that a call needs of a directory besides its entries.

@@ -20,13 +20,13 @@ use allmend_locks::Mode;
 use super::access::Access;
 use super::route::Route;
 use super::update::{Step, Verdict};
+use crate::inode::tree::Tree;
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
 use crate::names::entries::Target;
 use crate::names::lookup::Find;
 use crate::names::remove::expect_removable;
 use crate::space::Reservation;
-use crate::tree::Tree;
-use crate::txn::Edit;
 use crate::{Caller, Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result};
 
 /// How long files stay locked while an owner is asked about their names.

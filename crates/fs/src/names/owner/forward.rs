@@ -16,11 +16,11 @@ use super::credentials::{Credentials, Query};
 use super::pending_request::{Order, PendingRequest, Reading};
 use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional};
 use crate::names::entries::Target;
 use crate::names::scope::Origin;
 use crate::space::Reservation;
-use crate::txn::Edit;
 use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, peers};
 
 /// The errors that are a call's proper answer. After any other, the asker runs the call itself.

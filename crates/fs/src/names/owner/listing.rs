@@ -21,9 +21,9 @@ use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use super::{Consulted, Question};
+use crate::inode::tree::Tree;
 use crate::inode::{Provisional, Shared};
 use crate::names::list::list_locked;
-use crate::tree::Tree;
 use crate::{Fs, Listed, Result, peers};
 
 /// A larger directory is not copied, but sent in parts of about as much as `readdir` takes at a time.

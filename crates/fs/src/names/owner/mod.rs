@@ -9,7 +9,7 @@
 //! - `ownership`: when a node becomes an owner, and when it stops.
 //! - `route`: finding the owner, and asking it questions.
 //! - `access`, `known`: what other nodes may remember without asking.
-//! - `changes`, `listing`: telling them only what is new.
+//! - `listing`: telling them only what is new.
 //!
 //! A change is made where its files' locks are. Either way it is one request, and one commit of the owner's decides it.
 //!
@@ -19,7 +19,6 @@
 
 mod access;
 mod asker;
-mod changes;
 mod credentials;
 mod forward;
 mod known;
@@ -34,11 +33,8 @@ mod update;
 pub(crate) use access::Accesses;
 pub(super) use access::Description;
 pub(super) use asker::Asker;
-pub(super) use changes::ChangeLog;
 pub(super) use forward::Call;
-pub(crate) use known::{KnownNames, Name};
 pub(super) use listing::Listings;
-pub(crate) use ownership::Ownership;
 pub(super) use pending_request::PendingRequests;
 pub(super) use receipt::{CallId, Lanes};
 pub(crate) use route::{Consulted, Question};

@@ -4,20 +4,17 @@
 //! that makes all the changes, or by a copy for each reader. Nothing here bears on what a call answers. Any node may
 //! own any directory whose lock it has, and stop at any moment.
 
-use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{self as env, Instant};
+use allmend_env::{self as env};
 use allmend_format::NodeId;
 use allmend_format::inode::Flag;
-use allmend_journal::Lsn;
 use allmend_locks::Mode;
 
-use super::changes::ChangeLog;
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Inode, Shared, age};
 use crate::space::Reservation;
-use crate::txn::Edit;
 use crate::{Fs, Lock, Recall, Result};
 
 /// A directory that has not changed for this long is idle. Its owner looks four times as often.
@@ -25,67 +22,6 @@ pub(super) const LULL: Duration = Duration::from_millis(1500);
 
 /// A change this soon after another node's shows demand, even in a directory that is new.
 const AT_ONCE: Duration = Duration::from_millis(20);
-
-/// With more questions than this for each change, they cost as much as giving every reader a copy.
-const QUESTIONS_PER_CHANGE: u32 = 128;
-
-/// Questions come in bursts, so the questions that changes have earned can be saved up, to this many.
-const ALLOWANCE_MAX: u32 = 32 * QUESTIONS_PER_CHANGE;
-
-/// A node that makes this many changes in a row is better off with the lock.
-const MONOPOLY_CHANGES: u32 = 32;
-
-/// What a node keeps with the inode of a directory that it owns.
-#[derive(Default)]
-pub(crate) struct Ownership {
-    /// Until when more changes for other nodes are expected. The kernel may cache no answer meanwhile.
-    serving_until: Cell<Option<Instant>>,
-    term: RefCell<Option<Box<Term>>>,
-}
-
-struct Term {
-    log: ChangeLog,
-    /// How many more questions it will answer, unless it changes.
-    allowance: u32,
-    /// The latest changes for other nodes, as far back as one node asked for them all.
-    streak: Option<Streak>,
-}
-
-/// Changes that one node has had made in a row.
-struct Streak {
-    node: NodeId,
-    /// The directory's version after the last of them.
-    version: u64,
-    changes: u32,
-}
-
-impl Ownership {
-    /// Notes a transaction, which has changed the entries under `keys`.
-    pub fn record(&self, keys: &[u64], version: u64, lsn: Lsn) {
-        if let Some(term) = &mut *self.term.borrow_mut() {
-            term.log.record(keys, version, lsn);
-            term.allowance = ALLOWANCE_MAX.min(term.allowance + QUESTIONS_PER_CHANGE);
-        }
-    }
-
-    /// Reads the log of changes, if one is being kept.
-    pub fn log<T>(&self, read: impl FnOnce(&ChangeLog) -> T) -> Option<T> {
-        self.term.borrow().as_ref().map(|term| read(&term.log))
-    }
-
-    /// Whether other nodes have lately had the directory changed.
-    pub fn is_serving(&self) -> bool {
-        self.serving_until.get().is_some_and(|until| env::now() < until)
-    }
-
-    /// Counts a question, and says whether to stay the owner.
-    pub(super) fn is_worth_a_question(&self) -> bool {
-        self.term.borrow_mut().as_mut().is_some_and(|term| {
-            term.allowance = term.allowance.saturating_sub(1);
-            term.allowance > 0
-        })
-    }
-}
 
 impl Shared {
     /// Stops being the directory's owner. The lock stays until somebody asks for it.
@@ -97,12 +33,7 @@ impl Shared {
 impl Exclusive {
     /// Counts the change that `asker` has just had made. If nobody else makes any, it may have the directory.
     pub(super) fn note_served(&self, asker: NodeId) {
-        let (version, mut term) = (self.block().version(), self.ownership.term.borrow_mut());
-        let Some(term) = &mut *term else { return };
-        let streak = term.streak.take().filter(|last| last.node == asker && last.version + 1 == version);
-        let changes = streak.map_or(1, |last| last.changes + 1);
-        term.streak = Some(Streak { node: asker, version, changes });
-        if changes >= MONOPOLY_CHANGES {
+        if self.ownership.is_monopolised_by(asker, self.block().version()) {
             self.disown();
         }
     }
@@ -133,9 +64,7 @@ impl Fs {
         self.counters.ownerships.update(|count| count + 1);
         // Other nodes may have read it until now.
         self.directories.shown.note_all(dir.id);
-        let log = ChangeLog::starting_at(dir.block().version(), dir.last_change.get());
-        let term = Term { log, allowance: QUESTIONS_PER_CHANGE, streak: None };
-        if dir.ownership.term.replace(Some(Box::new(term))).is_none() {
+        if dir.ownership.begin_term(dir.block().version(), dir.last_change.get()) {
             env::spawn(own_until_idle(self.this.clone(), Rc::downgrade(&dir.inode)));
         }
         dir.guard().set_sticky(true);
@@ -146,7 +75,7 @@ impl Fs {
     /// not cached for a while.
     pub(super) async fn stop_caching(&self, file: &Exclusive) {
         if file.id.is_directory() {
-            file.ownership.serving_until.set(Some(env::now() + LULL));
+            file.ownership.serve_until(env::now() + LULL);
         }
         if let Some(kernel) = self.kernel_cache().filter(|_| file.is_cached_above.take()) {
             kernel.recall(file.id, Recall::in_place()).await;
@@ -169,7 +98,7 @@ async fn own_until_idle(fs: Weak<Fs>, dir: Weak<Inode>) {
             && let Some(guard) = fs.locks.lock_cached(key, Mode::Shared)
         {
             guard.set_sticky(false);
-            dir.ownership.term.take();
+            dir.ownership.end_term();
             return;
         }
     }

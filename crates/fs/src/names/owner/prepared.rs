@@ -28,10 +28,10 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::Question;
+use crate::inode::tree::Tree;
+use crate::inode::txn::{Edit, Fate};
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
-use crate::tree::Tree;
-use crate::txn::{Edit, Fate};
 use crate::{Error, Fs, Lock, Result, peers};
 
 /// Asks whether an entry that hashes like `key` stands for `file`.
@@ -80,7 +80,7 @@ impl Shared {
 impl Edit<'_> {
     /// Marks as prepared the link for `name` in `dir`, which the file's links already count.
     pub(super) fn prepare_link(&mut self, dir: FileId, name: &[u8]) {
-        let key = *DirEntry::keys(name, &self.tree.fs.superblock).start();
+        let key = *DirEntry::keys(name, &self.tree.cache.superblock).start();
         let fields = self.fields();
         (fields.parent, fields.prepared_key) = (dir, key.into());
         fields.set(Flag::PreparedLink, true);

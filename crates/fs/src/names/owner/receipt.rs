@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 
 use super::Question;
 use crate::inode::Shared;
-use crate::tree::Tree;
-use crate::txn::Edit;
+use crate::inode::tree::Tree;
+use crate::inode::txn::Edit;
 use crate::{Error, Fs, Lock, Renamed, Result, peers};
 
 /// Names one forwarded call, among all that have ever been made.

@@ -14,10 +14,10 @@ use serde::{Deserialize, Serialize};
 
 use super::Description;
 use super::pending_request::{Order, PendingRequest, Reading};
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
 use crate::names::entries::Target;
 use crate::space::Reservation;
-use crate::txn::Edit;
 use crate::{Error, Fs, Result, peers};
 
 /// The change of one entry. `None` stands for an absent name.

@@ -23,7 +23,7 @@ use rustc_hash::FxBuildHasher;
 
 use self::walk::{BATCH_MAX, Candidate, Intent, Item, Walk};
 use crate::inode::Shared;
-use crate::tree::Tree;
+use crate::inode::tree::Tree;
 use crate::{Fs, Lock, Result};
 
 /// How far ahead of a walk the prefetcher may get, and how many entries of a directory it considers at once.

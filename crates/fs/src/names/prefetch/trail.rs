@@ -4,45 +4,19 @@
 //! another. The node that made them knows the whole trail, and sends it along with the first one's lock;
 //! otherwise it is found a step at a time.
 
-use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env as env;
-use allmend_format::item::{CONTENT, DirEntry};
-use allmend_format::{Block, FileId};
+use allmend_format::FileId;
 use allmend_locks::Mode;
-use futures::FutureExt;
 
-use crate::tree::Tree;
-use crate::{FileKind, Fs, Lock};
-
-/// How many directories of a trail are fetched ahead.
-const TRAIL_MAX: usize = 8;
+use crate::{Fs, Lock};
 
 /// How long a directory that was fetched ahead is kept without being used.
 const UNUSED_MAX: Duration = Duration::from_millis(100);
 
 impl Fs {
-    /// The trail below the directory whose inode is `block`, as far as this node has it in memory.
-    pub(crate) fn trail(&self, block: Block) -> Vec<FileId> {
-        let next = |dir: &FileId| self.only_subdirectory(self.inodes.borrow().get(dir)?.block());
-        std::iter::successors(self.only_subdirectory(block), next).take(TRAIL_MAX).collect()
-    }
-
-    /// The one entry of the directory whose inode is `block`, if it has just one and that is a directory.
-    fn only_subdirectory(&self, block: Block) -> Option<FileId> {
-        let fields = block.inode();
-        if fields.kind() != FileKind::Directory
-            || (fields.size.get(), fields.links.get()) != (1, 3)
-            || block.node().level() > 0
-        {
-            return None;
-        }
-        let first = |_, value: &[u8]| Ok(ControlFlow::Break(DirEntry::decode(value)?.file));
-        Tree::new(self, block).scan(CONTENT, first).now_or_never()?.ok()?
-    }
-
     /// Starts fetching the directories of `trail` side by side.
     pub(crate) fn follow(&self, trail: Vec<FileId>) {
         for dir in trail {

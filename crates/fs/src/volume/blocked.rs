@@ -7,9 +7,10 @@ use allmend_cluster::{Blockage, Stopped};
 use allmend_format::NodeId;
 use allmend_locks::{Guard, Key, Mode};
 
-use crate::{Error, Fs, Result};
+use super::Volume;
+use crate::{Error, Result};
 
-impl Fs {
+impl Volume {
     /// Takes a lock for a caller that can fail here without harm.
     pub(crate) async fn take_lock(&self, key: Key, mode: Mode) -> Result<Guard> {
         match self.locks.lock_cached(key, mode) {

@@ -2,7 +2,7 @@
 //!
 //! An [`Edit`] changes private copies of one file's blocks, and can only be had for an
 //! [`Exclusive`] inode. Dropping it undoes nothing, because nothing has happened yet. In
-//! [`Fs::commit`] everything happens without a yield: journal, ledger and cache change as one.
+//! [`InodeCache::commit`] everything happens without a yield: journal, ledger and cache change as one.
 
 mod size;
 
@@ -14,10 +14,11 @@ use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId};
 use allmend_journal::{Change, Lsn};
 use allmend_locks::Birth;
 
+use super::InodeCache;
+use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Inode};
 use crate::space::{Claim, Ledger, Reservation, has_unfinished_work};
-use crate::tree::Tree;
-use crate::{Error, Fs, Lock, Result, interrupt};
+use crate::{Error, Lock, Result, interrupt};
 
 /// How many changed tree nodes go along with a lock.
 const RECENT_NODES: usize = 4;
@@ -63,29 +64,40 @@ pub(crate) struct Edit<'a> {
 
 impl<'a> Edit<'a> {
     /// Starts to change the file that is `locked`. Any blocks that it needs come from `space`.
-    pub fn new(fs: &'a Fs, locked: &'a Exclusive, space: &'a Reservation) -> Self {
-        Self::of_block(fs, locked.block(), Some(locked), space)
+    pub fn new(cache: &'a InodeCache, locked: &'a Exclusive, space: &'a Reservation) -> Self {
+        Self::of_block(cache, locked.block(), Some(locked), space)
     }
 
     /// Starts a new file with `mode`, whose inode goes in the block of `claim`.
-    pub fn create(fs: &'a Fs, file: FileId, mode: u32, claim: Claim, space: &'a Reservation) -> Self {
-        let mut block = Block::new(BlockKind::Inode, fs.superblock.volume, file.block(), file.into());
+    pub fn create(
+        cache: &'a InodeCache,
+        file: FileId,
+        mode: u32,
+        claim: Claim,
+        space: &'a Reservation,
+    ) -> Self {
+        let mut block = Block::new(BlockKind::Inode, cache.superblock.volume, file.block(), file.into());
         block.inode_mut().mode = mode.into();
-        let _birth = Some(fs.locks.expect_birth(Lock::File(file).key()));
-        Self { claims: vec![claim], _birth, ..Self::of_block(fs, block, None, space) }
+        let _birth = Some(cache.locks.expect_birth(Lock::File(file).key()));
+        Self { claims: vec![claim], _birth, ..Self::of_block(cache, block, None, space) }
     }
 
-    fn of_block(fs: &'a Fs, mut root: Block, locked: Option<&'a Exclusive>, space: &'a Reservation) -> Self {
+    fn of_block(
+        cache: &'a InodeCache,
+        mut root: Block,
+        locked: Option<&'a Exclusive>,
+        space: &'a Reservation,
+    ) -> Self {
         root.set_version(root.version().wrapping_add(1));
         Self {
-            tree: Tree::new(fs, root),
+            tree: Tree::new(cache, root),
             space,
             fate: Fate::Unchanged,
             remover: None,
             entry_keys: Vec::new(),
             is_owed: false,
             precedes_data: false,
-            ledger_pages: fs.ledger.borrow().pages(),
+            ledger_pages: cache.ledger.borrow().pages(),
             locked,
             _birth: None,
             claims: Vec::new(),
@@ -167,7 +179,7 @@ impl<'a> Edit<'a> {
             self.take(claim);
             addr
         };
-        let (volume, owner) = (self.tree.fs.superblock.volume, self.tree.root.owner());
+        let (volume, owner) = (self.tree.cache.superblock.volume, self.tree.root.owner());
         let mut node = Block::new(BlockKind::Node, volume, addr, owner);
         node.node_mut().reset(level);
         Ok(node)
@@ -209,7 +221,7 @@ impl<'a> Edit<'a> {
     /// that, and two files would then get the block.
     fn check_frees(&mut self) -> Result<()> {
         self.freed.sort_unstable();
-        let ledger = self.tree.fs.ledger.borrow();
+        let ledger = self.tree.cache.ledger.borrow();
         let own = |extent: &Extent| self.claims.iter().any(|claim| claim.extent().contains(*extent));
         if self.freed.windows(2).any(|pair| pair[0].end() > pair[1].start)
             || self.freed.iter().any(|extent| ledger.overlaps(*extent) && !own(extent))
@@ -223,7 +235,7 @@ impl<'a> Edit<'a> {
     }
 }
 
-impl Fs {
+impl InodeCache {
     /// Makes `edits` happen, as one transaction. They are durable once the journal has reached the [`Lsn`]
     /// that this returns. Unless they are owed, a crowded ledger turns them back (see `space::room`),
     /// and an interrupt fails them.

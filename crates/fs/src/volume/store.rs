@@ -13,7 +13,8 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use rustc_hash::FxHashMap;
 
-use crate::{Error, Fs, Result};
+use super::Volume;
+use crate::{Error, Result};
 
 /// A block that fails its checksum is read until it reads the same twice, in case the fault was on
 /// the way. One that keeps changing for this long has been freed, and is being written as data.
@@ -25,7 +26,7 @@ const GAP_BLOCKS: u64 = 6;
 /// The most blocks that such a read covers.
 const RUN_BLOCKS: u64 = 256;
 
-impl Fs {
+impl Volume {
     pub(crate) async fn read_extent(&self, extent: Extent) -> Result<Bytes> {
         failpoint("fs.read.before").await;
         let bytes = self.disk.read(extent.start.offset(), extent.blocks as usize * BLOCK_BYTES).await?;

@@ -12,9 +12,10 @@ use allmend_format::{Block, Damage};
 use futures::future::join_all;
 use zerocopy::IntoBytes;
 
+use super::InodeCache;
 use crate::inode::Shared;
-use crate::txn::Edit;
-use crate::{Error, Fs, Result};
+use crate::inode::txn::Edit;
+use crate::{Error, Result};
 
 /// A node with less than this in it is merged with a neighbour, if the two stay under `MERGED_BYTES`.
 const SPARSE_BYTES: usize = 1000;
@@ -25,7 +26,7 @@ const READ_AHEAD_NODES: usize = 16;
 
 /// A tree as one reader or one edit sees it.
 pub(crate) struct Tree<'a> {
-    pub fs: &'a Fs,
+    pub cache: &'a InodeCache,
     pub root: Block,
     /// An edit's copies, which stand in for the nodes at their addresses.
     pub changed: Vec<Block>,
@@ -52,12 +53,12 @@ impl Path {
 }
 
 impl<'a> Tree<'a> {
-    pub fn new(fs: &'a Fs, root: Block) -> Self {
-        Self { fs, root, changed: Vec::new(), pace: Pace::default() }
+    pub fn new(cache: &'a InodeCache, root: Block) -> Self {
+        Self { cache, root, changed: Vec::new(), pace: Pace::default() }
     }
 
-    pub fn of(fs: &'a Fs, inode: &'a Shared) -> Self {
-        Self::new(fs, inode.block())
+    pub fn of(cache: &'a InodeCache, inode: &'a Shared) -> Self {
+        Self::new(cache, inode.block())
     }
 
     /// Shows `visit` the items within `keys`, in order, until it breaks with an answer.
@@ -102,7 +103,7 @@ impl<'a> Tree<'a> {
         if node.level() == 1 {
             let missing = (node.route(key)..node.len())
                 .take(READ_AHEAD_NODES)
-                .filter(|index| self.fs.cached_node(node.child(*index), branch.owner()).is_none());
+                .filter(|index| self.cache.cached_node(node.child(*index), branch.owner()).is_none());
             // A failure is left for the scan to meet, if it gets that far.
             join_all(missing.map(|index| self.child(&branch, index))).await;
         }
@@ -124,9 +125,9 @@ impl<'a> Tree<'a> {
         let (branch, owner) = (parent.node(), parent.owner());
         let pointer = branch.child(index);
         let changed = self.changed.iter().find(|node| node.addr() == pointer.addr()).cloned();
-        let child = match changed.or_else(|| self.fs.cached_node(pointer, owner)) {
+        let child = match changed.or_else(|| self.cache.cached_node(pointer, owner)) {
             Some(child) => child,
-            None => Box::pin(self.fs.read_node(pointer, owner)).await?,
+            None => Box::pin(self.cache.read_node(pointer, owner)).await?,
         };
         let node = child.node();
         let in_order = node.item(0).0 >= branch.item(index).0

@@ -13,7 +13,8 @@ use allmend_format::ledger::PAGE_CELLS;
 use allmend_journal::{MAX_TRANSACTION_BLOCKS, MAX_TRANSACTION_FORGETS};
 
 use super::{Edit, Fate};
-use crate::{Error, Fs, Lack, Result};
+use crate::inode::InodeCache;
+use crate::{Error, Lack, Result};
 
 /// How many extents an edit may take and free before it counts as full.
 const EXTENTS_MAX: usize = 128;
@@ -51,12 +52,12 @@ impl Edit<'_> {
     fn blocks_max(&self) -> usize {
         // A small ledger has few pages to change. But it may grow before this commits, and only an edit that
         // can be turned back may count on it.
-        let pages_max = if self.is_owed { usize::MAX } else { self.tree.fs.ledger.borrow().pages() + 1 };
+        let pages_max = if self.is_owed { usize::MAX } else { self.tree.cache.ledger.borrow().pages() + 1 };
         FIXED_BLOCKS + self.tree.changed.len() + pages_max.min(PAGES_PER_EXTENT * self.extents())
     }
 }
 
-impl Fs {
+impl InodeCache {
     /// Fails if `edits` are too large for the journal. The ledger must have the cells for them.
     pub(super) fn expect_to_fit(&self, edits: &[Edit<'_>]) -> Result<()> {
         let ledger = self.ledger.borrow();

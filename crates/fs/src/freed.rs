@@ -44,14 +44,14 @@ impl Freed {
     }
 
     /// Notes the [`Fs::last_fields`] of `file`, whose deletion has begun. Its lock must still be held.
-    pub(super) fn remember(&self, file: FileId, fields: &Inode) {
+    pub(crate) fn remember(&self, file: FileId, fields: &Inode) {
         self.table(file).insert(file, Some(Bytes::copy_from_slice(fields.as_bytes())));
     }
 }
 
 impl Fs {
     /// The fields of a file that is about to be deleted, with the writes that will now never be written back.
-    pub(super) fn last_fields(&self, file: &Exclusive) -> Inode {
+    pub(crate) fn last_fields(&self, file: &Exclusive) -> Inode {
         let (attr, mut fields) = (self.attr(file), file.fields());
         if !file.id.is_directory() {
             (fields.size, fields.blocks) = (attr.size.into(), attr.blocks.into());

@@ -1,0 +1,73 @@
+//! The table of the inodes whose locks are on this node.
+
+use std::cell::RefCell;
+use std::ops::Deref;
+use std::rc::{Rc, Weak};
+
+use allmend_env::{Bug, planted};
+use allmend_format::FileId;
+use allmend_locks::{Guard, Mode};
+use futures::future::LocalBoxFuture;
+use rustc_hash::FxHashMap;
+
+use super::{Exclusive, Inode};
+use crate::space::Allocator;
+use crate::{KernelCache, Lock, Result};
+
+/// Locks and loads inodes (`load`), and commits changes to them (`txn`). There is no other way to either.
+pub struct InodeCache {
+    allocator: Rc<Allocator>,
+    namespace: Weak<dyn Namespace>,
+    /// The files whose locks are here, and that have been used since.
+    pub(crate) inodes: RefCell<FxHashMap<FileId, Rc<Inode>>>,
+    /// The cache above this one, which must forget a file before this one does.
+    pub(crate) kernel: RefCell<Option<Rc<dyn KernelCache>>>,
+}
+
+/// What the cache needs of the names and handles that lead to its files.
+pub(crate) trait Namespace {
+    /// Resolves what `locked` was found to have prepared. `None` if that meant letting go of it.
+    fn resolve(&self, locked: Exclusive) -> LocalBoxFuture<'_, Result<Option<Exclusive>>>;
+
+    /// Whether `file` cannot have been deleted, so that anything but its inode in its block is damage.
+    fn is_known_to_exist(&self, file: FileId) -> bool;
+
+    /// Hears that the entry `name` of `dir` is being read.
+    fn note_read(&self, dir: FileId, name: &[u8]);
+
+    /// Starts to fetch the directories that a path is likely to lead through next.
+    fn prefetch_trail(&self, trail: Vec<FileId>);
+}
+
+impl InodeCache {
+    pub(crate) fn new(allocator: Rc<Allocator>, namespace: Weak<dyn Namespace>) -> Self {
+        Self { allocator, namespace, inodes: RefCell::default(), kernel: RefCell::default() }
+    }
+
+    /// An owning reference, for the allocator's tasks.
+    pub(crate) fn allocator(&self) -> Rc<Allocator> {
+        self.allocator.clone()
+    }
+
+    pub(crate) fn namespace(&self) -> Rc<dyn Namespace> {
+        self.namespace.upgrade().expect("it owns this cache")
+    }
+
+    pub(crate) fn kernel_cache(&self) -> Option<Rc<dyn KernelCache>> {
+        self.kernel.borrow().clone().filter(|_| !planted(Bug::NoInvalidation))
+    }
+
+    /// The exclusive lock of `file`, if neither taking it nor resolving a prepared link means a wait.
+    pub(crate) fn lock_at_once(&self, file: FileId) -> Option<Guard> {
+        let is_ready = self.inodes.borrow().get(&file).is_some_and(|inode| !inode.is_prepared());
+        is_ready.then(|| self.locks.lock_cached(Lock::File(file).key(), Mode::Exclusive))?
+    }
+}
+
+impl Deref for InodeCache {
+    type Target = Allocator;
+
+    fn deref(&self) -> &Allocator {
+        &self.allocator
+    }
+}

@@ -1,0 +1,100 @@
+//! What files do for the allocator: above all, the transactions that work off an orphan (see `space/orphan.rs`).
+
+use allmend_env::{self as env, failpoint};
+use allmend_format::FileId;
+use allmend_format::inode::Flag;
+use allmend_locks::Guard;
+use futures::future::LocalBoxFuture;
+
+use crate::inode::Exclusive;
+use crate::inode::txn::{Edit, Fate};
+use crate::space::{self, Outcome, Reservation, is_stalled};
+use crate::{Fs, Lock, Result};
+
+impl space::Files for Fs {
+    fn is_open(&self, file: FileId) -> bool {
+        self.is_open(file)
+    }
+
+    fn unplaced_blocks(&self) -> u64 {
+        self.buffered.new_blocks.get()
+    }
+
+    fn empty_buffers(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.write_back_for_round())
+    }
+
+    fn try_lock(&self, file: FileId) -> Option<Guard> {
+        self.lock_at_once(file)
+    }
+
+    fn work_off(&self, file: FileId, guard: Guard) -> LocalBoxFuture<'_, Result<Outcome>> {
+        Box::pin(async move { self.work_off_step(&self.load_orphan(file, guard).await?).await })
+    }
+}
+
+impl Fs {
+    /// Trims the file, unlists it or deletes it, as far as one transaction goes.
+    async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
+        self.resolve_by_looking(locked).await?;
+        let (file, fields) = (locked.id, locked.fields());
+        let space = Reservation::empty(&self.pool);
+        let mut edit = Edit::new(self, locked, &space);
+        let (mut access, mut last) = (None, None);
+        if fields.has(Flag::Trimming) {
+            edit.finish_trimming(locked).await?;
+        } else if let Some(bytes) = fields.unfinished_hole()
+            && (fields.links != 0 || self.is_open_anywhere(locked).await?)
+        {
+            self.finish_hole(&mut edit, locked, bytes).await?;
+        } else if fields.links != 0 {
+            edit.fate = Fate::Unlisted;
+        } else if self.is_open_anywhere(locked).await? {
+            env::reached("an orphan was still open");
+            self.orphans.note_nameless(file);
+            // To ask a silent node would hold up the sweep.
+            let is_sure =
+                self.is_open(file) || !is_stalled(&self.cluster.view()) && self.seems_open(file).await?;
+            return Ok(if is_sure { Outcome::InUse } else { Outcome::InDoubt });
+        } else {
+            if fields.has(Flag::Described) {
+                let Some(guard) = self.try_end_access(file).await? else { return Ok(Outcome::InUse) };
+                access = Some(guard);
+            }
+            last = (!fields.has(Flag::Deleting)).then(|| self.last_fields(locked));
+            edit.fields().set(Flag::Deleting, true);
+            if edit.empty().await? {
+                edit.fate = Fate::Deleted;
+            }
+        }
+        let (fate, is_deleting) = (edit.fate, edit.fields().has(Flag::Deleting));
+        failpoint("fs.orphan.before_commit").await;
+        self.commit([edit]).await?;
+        last.inspect(|last| self.freed.remember(file, last));
+        if is_deleting {
+            self.take_buffer(locked);
+        }
+        if fate == Fate::Deleted {
+            self.locks.forget(Lock::File(file).key());
+            access.inspect(|access| self.locks.forget(access.key()));
+        }
+        failpoint("fs.orphan.after_commit").await;
+        Ok(Outcome::Progress)
+    }
+
+    /// Turns back a call of user `uid` that would take the last name of `file`, if that is open and he may have
+    /// too many such orphans. If it is not open, it gets no grace: an open during that would take him past his limit.
+    pub(crate) async fn expect_room_for_orphan(&self, file: &Exclusive, uid: u32) -> Result<()> {
+        let Err(crowded) = self.expect_room_for_open_orphan(uid) else { return Ok(()) };
+        if Box::pin(self.is_open_anywhere(file)).await? {
+            return Err(crowded);
+        }
+        // A directory that had an owner may still have to show its receipts.
+        file.ends_with_name.set(!file.id.is_directory());
+        Ok(())
+    }
+
+    async fn is_open_anywhere(&self, file: &Exclusive) -> Result<bool> {
+        Ok(self.is_open(file.id) || self.locks.pinned_elsewhere(file.guard()).await?)
+    }
+}

@@ -1,0 +1,76 @@
+//! Asking other nodes, and answering them. `peers` lists the questions.
+
+use std::future::pending;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_cluster::Channel;
+use allmend_format::NodeId;
+use futures::FutureExt;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::Volume;
+use crate::peers::encode;
+
+/// How often a caller looks whether a first connection has been made.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+impl Volume {
+    /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
+    pub(crate) async fn ask<A: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        channel: Channel,
+        question: &impl Serialize,
+    ) -> Option<A> {
+        let answer = self.cluster.call(node, channel, encode(question)).await.ok()?;
+        postcard::from_bytes(&answer).ok()
+    }
+
+    /// The same for a question that came with this `version` of the protocol. `None` too if `node` is older.
+    pub(crate) async fn ask_since<A: DeserializeOwned>(
+        &self,
+        version: u16,
+        node: NodeId,
+        channel: Channel,
+        question: &impl Serialize,
+    ) -> Option<A> {
+        tokio::select! {
+            biased;
+            () = self.proves_older(node, version) => None,
+            answer = self.ask(node, channel, question) => answer,
+        }
+    }
+
+    /// Returns if `node` does not speak this `version`, and so would never answer its questions. That is not known before
+    /// the first connection, which only a message brings about.
+    pub(crate) async fn proves_older(&self, node: NodeId, version: u16) {
+        loop {
+            match self.cluster.protocol_with(node) {
+                Some(spoken) if spoken < version => return,
+                Some(_) => pending().await,
+                None => allmend_env::sleep(LOOK_EVERY).await,
+            }
+        }
+    }
+
+    /// Has `answer` answer every question on `channel`, for as long as the `part` of the file system lives.
+    pub(crate) fn serve_from<Part: 'static, Q: DeserializeOwned + 'static, A: Serialize>(
+        &self,
+        part: Weak<Part>,
+        channel: Channel,
+        answer: impl AsyncFn(Rc<Part>, NodeId, Q) -> A + Copy + 'static,
+    ) {
+        self.cluster.serve(channel, move |from, question| {
+            let asked = part.upgrade().zip(postcard::from_bytes(&question).ok());
+            async move {
+                match asked {
+                    Some((part, question)) => encode(&answer(part, from, question).await),
+                    None => bytes::Bytes::new(),
+                }
+            }
+            .boxed_local()
+        });
+    }
+}
