@@ -100,5 +100,5 @@ fn a_punch_after_a_stall_of_the_disk_does_not_stop_its_file() {
 
 #[test]
 fn a_rename_among_directories_that_others_rename_does_not_say_estale() {
-    expect_seed_to_show("the-simulated-kernel-still-fails-some-seeds", 74_140_067);
+    assert_eq!(run(74_140_067, &Options { syscalls: true, ..Options::default() }).failure, None);
 }

@@ -50,6 +50,11 @@ pub struct Inode {
     pub kept: RefCell<Option<Handle>>,
     /// The directories that had that name before it, and that the kernel may still be using under it.
     displaced: RefCell<Vec<Weak<Inode>>>,
+    /// Of a directory, the replies that have given it under its present name. Each brings the dentry back there whenever
+    /// its thread runs (`d_splice_alias`).
+    pub finders: Receipts,
+    /// How many of those there have been.
+    pub times_found: Cell<u64>,
     /// The replies that have named it, less those that the kernel has forgotten.
     lookups: Cell<u64>,
 }
@@ -210,6 +215,8 @@ impl Inodes {
             is_private: Cell::default(),
             kept: RefCell::default(),
             displaced: RefCell::default(),
+            finders: Receipts::default(),
+            times_found: Cell::default(),
             lookups: Cell::new(1),
         });
         inode.file.inodes.borrow_mut().insert(inode.id.0, Rc::downgrade(&inode));

@@ -269,11 +269,11 @@ impl Adapter {
         }
         failpoint("fuse.follow.begin").await;
         let began = now();
-        let path = match self.path_to(dir, round.guess.clone().or_else(|| self.place(inode))).await {
+        let (place, path) = match self.path_to(dir, round.guess.clone().or_else(|| self.place(inode))).await {
             Ok(Some((place, _))) if !round.must_walk && Some(&place) == self.place(inode).as_ref() => {
                 return Walk::Arrived;
             }
-            Ok(Some((_, path))) => path,
+            Ok(Some(found)) => found,
             // It has been removed, or else it or a directory above it has moved meanwhile.
             Err(Error::NotFound | Error::Stale) => {
                 let exists = self.fs.getattr(dir).await.is_ok_and(|attr| attr.links > 0);
@@ -283,6 +283,10 @@ impl Adapter {
         };
         // The walk asks for the same names again. Where those are always slow to come, it must still get through.
         let patience = PATIENCE + began.elapsed();
+        let (is_move, times_found) = (Some(place) != self.place(inode), inode.times_found.get());
+        if is_move {
+            inode.finders.wait(&**kernel).await;
+        }
         let _turn = self.following.walks.acquire().await;
         let Some((thread, walk)) = kernel.walker(path).await else { return Walk::Impossible };
         // The walk could find the dentry where it is about to be taken from.
@@ -297,6 +301,8 @@ impl Adapter {
         match made {
             _ if inode.is_forgotten() => Walk::Arrived,
             _ if end != Walk::Arrived => end,
+            // A reply with its old name may take effect after the walk, and so move it back.
+            _ if is_move && inode.times_found.get() != times_found => Walk::Thwarted,
             // A rename here, which had looked it up before, may have moved it on.
             Some(name) if inode.name() == before || inode.name().is_none() => {
                 self.arrive(inode, name);

@@ -18,7 +18,7 @@ use super::names::in_directory;
 use super::sightings::Sighting;
 use super::{Adapter, Answer};
 use crate::cache::inodes::{Inode, Name};
-use crate::cache::{Attributes, placeholder, to_wire};
+use crate::cache::{Attributes, count, placeholder, to_wire};
 use crate::kernel::Purpose;
 use crate::protocol::reply::{Entry, Reply};
 use crate::protocol::request::Request;
@@ -161,13 +161,12 @@ impl Adapter {
             Some(attr) => self.cache.tell_found(&inode, attr, request.header.thread).await,
         };
         // That may have waited, and any directory may have been followed to another name meanwhile.
-        if is_fetched
-            || entry.kind == FileKind::Directory
-                && !is_offered
-                && !is_private
-                && inode.name().as_ref() != Some(name)
-        {
+        let is_usual_directory = entry.kind == FileKind::Directory && !is_offered && !is_private;
+        if is_fetched || is_usual_directory && inode.name().as_ref() != Some(name) {
             self.note_fetch(&inode, name, parent.file.id, thread);
+        } else if is_usual_directory {
+            inode.finders.add(self.cache.receipts.expect(thread));
+            count(&inode.times_found);
         }
         let sighting = if is_private { Sighting::Private } else { Sighting::Shared(inode.id) };
         Ok((Entry::new(inode.id, attributes), sighting, entry.kind))
