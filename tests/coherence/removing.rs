@@ -311,19 +311,19 @@ fn a_file_that_was_freed_under_a_descriptor_shows_what_another_node_made_of_it_b
 }
 
 #[test]
-fn an_open_fifo_shows_the_time_that_a_node_set_before_it_removed_it_and_died() {
-    known_bug("a-removed-fifo-shows-old-attributes", "an old time", || {
-        let farm = Farm::new(2);
-        farm.shell("mkfifo 0/fifo");
-        let fifo = sys::open(farm.path(0, "fifo"), OFlags::RDWR, 0.into()).unwrap();
-        farm.shell("touch -d @1000 1/fifo; rm 1/fifo");
-        wait_until("it to be freed", || is_freed(&fifo));
-        farm.node(1).kill();
-        let modified = sys::fstat(&fifo).map(|stat| stat.st_mtime);
-        drop(fifo);
-        farm.finish();
-        assert_eq!(modified, Ok(1000), "an old time");
-    });
+fn a_freed_file_that_no_node_remembers_shows_no_old_attributes() {
+    let farm = Farm::new(2);
+    farm.shell("mkfifo 0/fifo; mkdir 0/dir");
+    let fifo = sys::open(farm.path(0, "fifo"), OFlags::RDWR, 0.into()).unwrap();
+    let dir = sys::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
+    farm.shell("cd 1; touch -d @1000 fifo dir; rm -r fifo dir");
+    wait_until("them to be freed", || is_freed(&fifo) && is_freed(&dir));
+    farm.node(1).kill();
+    let modified = [&fifo, &dir].map(|it| sys::fstat(it).map(|stat| stat.st_mtime));
+    assert_eq!(modified, [Err(Errno::STALE); 2]);
+    assert_eq!(sys::mkdirat(&dir, "below", 0o777.into()), Err(Errno::NOENT));
+    drop((fifo, dir));
+    farm.finish();
 }
 
 #[test]

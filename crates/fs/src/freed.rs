@@ -26,7 +26,7 @@ const REMEMBERED_MAX: usize = 16 << 10;
 /// How long a silent node is waited for, if no other knows.
 const PATIENCE: Duration = Duration::from_secs(5);
 
-/// The fields of each inode, or `None` if this node has asked for them in vain.
+/// The fields of each inode, or `None` if all other nodes have said that they do not know.
 type Remembered = LruCache<FileId, Option<Bytes>, FxBuildHasher>;
 
 /// Directories have a table of their own, so that no flood of files pushes them out.
@@ -66,7 +66,8 @@ impl Fs {
         let fields = match known {
             Some(fields) => fields,
             None => {
-                let told = timeout(PATIENCE, self.ask_how_it_ended(file)).await.ok().flatten();
+                // A node that is silent now may know, so its silence is not remembered.
+                let told = timeout(PATIENCE, self.ask_how_it_ended(file)).await.ok()?;
                 self.freed.table(file).insert(file, told.clone());
                 told
             }

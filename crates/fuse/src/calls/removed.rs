@@ -4,7 +4,8 @@
 //! does it follow from an inode's being there that it is in use, so to keep every such file would keep most that other
 //! nodes remove. But when this kernel removes a name itself, it forgets the inode at once unless it is in use.
 //!
-//! A directory that is open is kept too, whoever removes it. Any other such file is freed, and only its last attributes can still be had.
+//! A directory that is open is kept too, whoever removes it. Any other such file is freed. Its last attributes can be had
+//! for as long as some node remembers them (`Fs::last_attr`). After that it gives `ESTALE`, and never older ones.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -18,7 +19,6 @@ use super::Adapter;
 use super::handles::OpenDirectory;
 use crate::cache::inodes::Inode;
 use crate::kernel::Purpose;
-use crate::protocol::abi;
 use crate::protocol::request::Request;
 
 /// Time for the kernel to forget an inode, and well within that for which a removed file stays.
@@ -97,25 +97,15 @@ impl Adapter {
                 Ok(())
             };
         }
+        // Nobody knows its mode any more, but a walk that starts in it would find no name there and could make none.
+        if parent.is_none() && !self.sightings.has_found(thread, dir.id) && self.cache.kernel.is_checking(thread).await {
+            return Err(Errno::NOENT);
+        }
         // The kernel has not marked it dead, and would say `EINVAL` if its dentry is below the source (`lock_rename`).
         // One that is itself the source may have a successor.
         match matches!(purpose, Purpose::Rename { .. }) && !self.sightings.has_found(thread, dir.id) {
             true => Err(Errno::NOENT),
             false => Ok(()),
-        }
-    }
-
-    /// What this node last knew of a file that has been freed and that no node remembers, with no links. `ESTALE` for a call
-    /// that can walk its path again, and for a file that has contents, whose size may have changed since.
-    pub(super) fn last_known(&self, inode: &Inode, request: &Request) -> Result<abi::Attr, Errno> {
-        let (told, thread) = (inode.attributes.told(), request.header.thread);
-        let is_by_path = self.sightings.has_just_found(thread, inode.id)
-            && !self.retries.is_retrying(request)
-            && inode.opens.get() == 0;
-        match FileKind::from_mode(told.mode) {
-            Some(FileKind::Regular | FileKind::Symlink) | None => Err(Errno::STALE),
-            Some(FileKind::Directory) if is_by_path => Err(Errno::STALE),
-            Some(_) => Ok(abi::Attr { nlink: 0, ..told }),
         }
     }
 
