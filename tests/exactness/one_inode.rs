@@ -28,10 +28,21 @@ fn while_withheld<T>(farm: &Farm, directory_mode: &str, look: impl FnOnce(&Path)
     })
 }
 
+/// Has the owner find the withheld file after a stranger has. He waits for the lock, so that is then let go.
+fn find_as_owner(farm: &Farm, path: &Path) -> OwnedFd {
+    farm.node(1).set_failpoints("fuse.lookup.before_owner sleep:1");
+    std::thread::scope(|scope| {
+        let finding = scope.spawn(|| find(7002, path));
+        farm.node(1).wait_for_failpoint("fuse.lookup.before_owner");
+        farm.node(0).clear_failpoints();
+        finding.join().unwrap()
+    })
+}
+
 /// A user finds a file that is withheld, and `then` it is looked up again. A watch on what he has found must see a write.
-fn expect_a_watch_to_hear(directory_mode: &str, then: fn(&Path)) {
+fn expect_a_watch_to_hear(directory_mode: &str, then: fn(&Farm, &Path)) {
     let farm = Farm::new(2);
-    let (place, ()) = while_withheld(&farm, directory_mode, |path| (find(7001, path), then(path)));
+    let (place, ()) = while_withheld(&farm, directory_mode, |path| (find(7001, path), then(&farm, path)));
     let watch = inotify::init(inotify::CreateFlags::NONBLOCK | inotify::CreateFlags::CLOEXEC).unwrap();
     let first = format!("/proc/self/fd/{}", place.as_raw_fd());
     inotify::add_watch(&watch, first, inotify::WatchFlags::MODIFY).unwrap();
@@ -43,25 +54,29 @@ fn expect_a_watch_to_hear(directory_mode: &str, then: fn(&Path)) {
 
 #[test]
 fn a_file_that_was_withheld_when_it_was_found_keeps_its_inode() {
-    expect_a_watch_to_hear("777", |_| ());
+    expect_a_watch_to_hear("777", |_, _| ());
 }
 
 #[test]
 fn two_users_who_find_a_withheld_file_get_one_inode() {
-    expect_a_watch_to_hear("777", |path| _ = as_user(7002, &[], || fs::read_link(path)));
+    expect_a_watch_to_hear("777", |_, path| _ = as_user(7002, &[], || fs::read_link(path)));
 }
 
 #[test]
 fn a_withheld_file_keeps_its_inode_in_a_sticky_directory() {
-    allmend_env::known_bug("one-path-had-two-inodes", "the watch is deaf", || {
-        expect_a_watch_to_hear("1777", |_| ());
-    });
+    expect_a_watch_to_hear("1777", |_, _| ());
 }
 
 #[test]
 fn a_second_user_who_opens_only_the_path_of_a_withheld_file_gets_the_same_inode() {
-    allmend_env::known_bug("one-path-had-two-inodes", "the watch is deaf", || {
-        expect_a_watch_to_hear("777", |path| drop(find(7002, path)));
+    expect_a_watch_to_hear("777", |farm, path| drop(find_as_owner(farm, path)));
+}
+
+#[test]
+fn a_withheld_lock_file_in_a_sticky_directory_holds_up_nobody_who_tries_to_make_it() {
+    expect_a_watch_to_hear("1777", |_, path| {
+        let make = || rustix::fs::open(path, OFlags::CREATE | OFlags::EXCL, 0o600.into()).err();
+        assert_eq!(as_user(7003, &[], make), Some(rustix::io::Errno::EXIST));
     });
 }
 
@@ -100,7 +115,7 @@ fn a_watched_directory_keeps_its_inode_when_its_parent_is_forgotten() {
 #[test]
 fn an_owner_may_change_a_withheld_file_by_a_path_descriptor_though_a_stranger_found_it_first() {
     let farm = Farm::new(2);
-    let (strangers, owners) = while_withheld(&farm, "777", |path| (find(7001, path), find(7002, path)));
+    let (strangers, owners) = while_withheld(&farm, "777", |path| (find(7001, path), find_as_owner(&farm, path)));
     let path = format!("/proc/self/fd/{}", owners.as_raw_fd());
     assert_eq!(as_user(7002, &[], || rustix::fs::chmod(&path, 0o600.into())), Ok(()));
     drop((strangers, owners));

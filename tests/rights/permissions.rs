@@ -337,6 +337,7 @@ fn the_owner_of_a_withheld_file_is_obeyed_though_another_user_has_looked_it_up()
     let farm = Farm::new(2);
     farm.shell("touch 0/file; chown 7000 0/file; ls 1/; sync 0/");
     let (path, node) = (farm.path(1, "file"), farm.node(1));
+    node.set_failpoints("fuse.lookup.before_owner sleep:1");
     let become_user = |uid| rustix::thread::set_thread_uid(Uid::from_raw(uid)).unwrap();
     farm.node(0).set_failpoints("fs.commit.before hold");
     let outcome = std::thread::scope(|scope| {
@@ -351,7 +352,7 @@ fn the_owner_of_a_withheld_file_is_obeyed_though_another_user_has_looked_it_up()
             become_user(7000);
             rustix::fs::chmod(&path, 0o600.into())
         });
-        wait_until("the owner's call", || owner.is_finished() || node.counter("/fuse/calls/setattr") > 0);
+        wait_until("the owner's call", || owner.is_finished() || node.log().contains("failpoint fuse.lookup.before_owner\n"));
         farm.node(0).set_failpoints("");
         owner.join().unwrap()
     });

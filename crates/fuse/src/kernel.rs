@@ -107,9 +107,9 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
-    /// Whether `thread`, which is waiting for a reply, is seen to be making an `O_PATH` descriptor.
-    fn is_opening_path(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
+    /// The flags of the `open` in which `thread` is seen to be waiting for a reply.
+    fn open_flags(&self, _thread: u32) -> LocalBoxFuture<'static, Option<libc::c_int>> {
+        Box::pin(async { None })
     }
 
     /// Whether `thread` surely waits for attributes only in order to check permissions, and will show them to nobody.

@@ -2,6 +2,10 @@
 //!
 //! **No dentry has a timeout.** Every name is looked up at each use, so the kernel never goes by a false one, there
 //! is none to take back when a lock goes, and the right to search each directory is checked every time.
+//!
+//! **A name keeps its inode for as long as it keeps its file,** since watches and futexes belong to the inode. That
+//! holds for a *placeholder* too: an inode with made-up attributes, for a file whose lock is slow to come. It has its first
+//! finder for its owner. Another user's lookup waits for the true owner if the kernel is going to judge his call by that.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -32,6 +36,15 @@ const OWNER_PATIENCE: Duration = Duration::from_secs(1);
 /// How often a name is looked up while its directories keep moving. The last one is followed instead.
 const FINDS_MAX: usize = 3;
 
+/// What a lookup waits for, however long that takes.
+#[derive(Clone, Copy, PartialEq)]
+enum Need {
+    Name,
+    Owner,
+    /// The file must stay, for a call that cannot be sent back again.
+    Handle,
+}
+
 /// What a lookup has found.
 struct Found {
     entry: allmend_fs::Entry,
@@ -40,12 +53,9 @@ struct Found {
 }
 
 /// Whether `inode` is a file's placeholder that still has another caller for its owner. The true owner would be refused.
-fn is_anothers_guess(inode: &Inode, (uid, gid): (u32, u32)) -> bool {
+fn is_anothers_guess(inode: &Inode, ids: (u32, u32)) -> bool {
     let told = inode.attributes.told();
-    inode.attributes.is_made_up()
-        && !inode.file.id.is_directory()
-        && uid != 0
-        && (uid, gid) != (told.uid, told.gid)
+    inode.attributes.is_made_up() && !inode.file.id.is_directory() && ids != (told.uid, told.gid)
 }
 
 impl Adapter {
@@ -87,17 +97,17 @@ impl Adapter {
         // A move that is announced before its directory has an inode finds nothing to put right.
         let (Found { mut entry, handle }, is_private, missed) = loop {
             let heard = self.moves.heard();
-            let found = match self.find(parent, name, &sender, is_retrying, obstacle).await {
+            let need = match (is_retrying, minds_owner) {
+                (true, _) => Need::Handle,
+                (false, Some(true)) => Need::Owner,
+                (false, _) => Need::Name,
+            };
+            let found = match self.find(parent, name, &sender, need, obstacle).await {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
                 found => found?,
             };
             if minds_owner.is_none() && self.would_meet_guess(name, &found.entry, &sender) {
-                let purpose = self.cache.kernel.purpose(thread).await;
-                // A change through an `O_PATH` descriptor will come without another lookup.
-                minds_owner = Some(
-                    matches!(purpose, Purpose::Change { .. } | Purpose::Unknown)
-                        || self.cache.kernel.is_opening_path(thread).await,
-                );
+                minds_owner = Some(Box::pin(self.is_judged_by_owner(name, thread)).await);
                 continue;
             }
             if self.interrupts.is_abandoned(request) {
@@ -147,7 +157,7 @@ impl Adapter {
                 self.cache.inodes.borrow().repeat(&fetched);
                 fetched
             }
-            None => self.inode_for(name, &entry, request, is_private, minds_owner == Some(true)),
+            None => self.inode_for(name, &entry, request, is_private),
         };
         missed.into_iter().for_each(|place| self.check_place(place.dir, Some(place)));
         if let Some(handle) = handle {
@@ -184,16 +194,16 @@ impl Adapter {
         parent: &Inode,
         name: &Name,
         sender: &Sender<'_>,
-        holds: bool,
+        need: Need,
         mut if_absent: Option<allmend_fs::Entry>,
     ) -> Result<Found, Errno> {
-        let mut vanished = None;
+        let (holds, mut vanished) = (need == Need::Handle, None);
         loop {
             let entry = self.fs.lookup_for(parent.file.id, &name.1, sender).await.map_err(in_directory)?;
             let entry = entry.or(if_absent.take()).ok_or(Errno::NOENT)?;
             let is_known = || self.cache.inodes.borrow().find(name, entry.file).is_some();
             let is_enough = match entry.kind {
-                FileKind::Regular => true,
+                FileKind::Regular => entry.attr.is_some() || need == Need::Name,
                 FileKind::Directory => entry.attr.is_some() || is_known(),
                 // The kernel never asks again for a link's length.
                 FileKind::Symlink => entry.attr.is_some(),
@@ -205,6 +215,9 @@ impl Adapter {
                     attr => attr,
                 };
                 return Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle: None });
+            }
+            if need == Need::Owner {
+                failpoint("fuse.lookup.before_owner").await;
             }
             match Box::pin(self.complete(entry, holds)).await {
                 Err(Error::Stale) if vanished.replace(entry.file) != Some(entry.file) => {}
@@ -248,12 +261,22 @@ impl Adapter {
         if let Ok(attr) = timeout(give_up.saturating_duration_since(now()), &mut learn).await {
             return attr;
         }
+        if self.is_judged_by_owner(name, sender.thread()).await { learn.await } else { None }
+    }
+
+    /// Whether the kernel may refuse the call of `thread` by the owner that it has for `name`, without asking first.
+    /// Other lookups must not wait for the owner, since they may have their directory locked.
+    async fn is_judged_by_owner(&self, name: &Name, thread: u32) -> bool {
         let is_sticky = self.inode(name.0).is_ok_and(|dir| dir.attributes.told().mode & libc::S_ISVTX != 0);
-        // Such a call would wait for the same lock next.
-        match self.cache.kernel.purpose(sender.thread()).await {
-            Purpose::Change { .. } => learn.await,
-            Purpose::Remove { .. } | Purpose::Rename { .. } if is_sticky => learn.await,
-            _ => None,
+        match self.cache.kernel.purpose(thread).await {
+            // `setattr_prepare`.
+            Purpose::Change { .. } | Purpose::Unknown => true,
+            // `check_sticky`.
+            Purpose::Remove { .. } | Purpose::Rename { .. } => is_sticky,
+            // `may_create_in_sticky`. And a change through an `O_PATH` descriptor will come without another lookup.
+            _ => self.cache.kernel.open_flags(thread).await.is_some_and(|flags| {
+                flags & libc::O_PATH != 0 || is_sticky && flags & (libc::O_CREAT | libc::O_EXCL) == libc::O_CREAT
+            }),
         }
     }
 
@@ -288,16 +311,12 @@ impl Adapter {
 
     /// The inode that the kernel knows under `name`, or a new one. The reply is counted. No other lookup is
     /// given one that `is_private`.
-    ///
-    /// Watches and futexes belong to an inode, and the node hears of neither. So a placeholder is replaced only where the
-    /// kernel would judge by its made-up owner: in a sticky directory, and for a call that `minds_owner`.
     fn inode_for(
         &self,
         name: &Name,
         found: &allmend_fs::Entry,
         request: &Request,
         is_private: bool,
-        minds_owner: bool,
     ) -> Rc<Inode> {
         let mut inodes = self.cache.inodes.borrow_mut();
         let (uid, gid) = (request.header.uid, request.header.gid);
@@ -308,18 +327,7 @@ impl Adapter {
             // It has no dentry until this reply has taken effect.
             self.note_new_inode(&orphan, request.header.thread);
         }
-        let is_sticky =
-            || inodes.get(name.0).is_some_and(|dir| dir.attributes.told().mode & libc::S_ISVTX != 0);
-        // Replacing a directory's inode, or an open one, would show in `getcwd` and in `/proc`.
-        let is_outgrown = |inode: &Inode| {
-            inode.attributes.is_placeholder
-                && found.kind == FileKind::Regular
-                && (found.attr.is_some() || is_anothers_guess(inode, (uid, gid)))
-                && (is_sticky() || minds_owner && found.attr.is_none())
-                && inode.opens.get() == 0
-        };
-        let will_do = |inode: &Inode| is_free(inode) && !is_outgrown(inode);
-        if let Some(inode) = inodes.find(name, found.file).filter(|inode| will_do(inode)) {
+        if let Some(inode) = inodes.find(name, found.file).filter(|inode| is_free(inode)) {
             inodes.repeat(&inode);
             return inode;
         }

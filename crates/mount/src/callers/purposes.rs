@@ -85,20 +85,21 @@ pub fn is_changing_owner(thread: u32) -> bool {
     }
 }
 
-/// See [`Kernel::is_opening_path`](allmend_fuse::Kernel::is_opening_path).
-pub fn is_opening_path(thread: u32) -> bool {
-    let is_path = |flags: u64| flags as libc::c_int & libc::O_PATH != 0;
-    match registers(thread) {
-        Some((libc::SYS_openat, [_, _, flags, ..])) => is_path(flags),
+/// See [`Kernel::open_flags`](allmend_fuse::Kernel::open_flags).
+pub fn open_flags(thread: u32) -> Option<libc::c_int> {
+    Some(match registers(thread)? {
+        (libc::SYS_openat, [_, _, flags, ..]) => flags as _,
         // `struct open_how` begins with the flags.
-        Some((libc::SYS_openat2, [_, _, how, ..])) => {
-            Memory::of(thread).words(how, 1).is_none_or(|words| is_path(words[0]))
+        (libc::SYS_openat2, [_, _, how, ..]) => {
+            Memory::of(thread).words(how, 1).map_or(libc::O_PATH, |words| words[0] as _)
         }
-        Some((libc::SYS_open_tree, _)) => true,
+        (libc::SYS_open_tree, _) => libc::O_PATH,
         #[cfg(target_arch = "x86_64")]
-        Some((libc::SYS_open, [_, flags, ..])) => is_path(flags),
-        _ => false,
-    }
+        (libc::SYS_open, [_, flags, ..]) => flags as _,
+        #[cfg(target_arch = "x86_64")]
+        (libc::SYS_creat, _) => libc::O_CREAT | libc::O_WRONLY | libc::O_TRUNC,
+        _ => return None,
+    })
 }
 
 /// See [`Kernel::is_checking`](allmend_fuse::Kernel::is_checking). Only the thread's stack shows how far a `stat` has come, and

@@ -202,8 +202,8 @@ impl Kernel for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
-    fn is_opening_path(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = tokio::task::spawn_blocking(move || purposes::is_opening_path(thread));
+    fn open_flags(&self, thread: u32) -> LocalBoxFuture<'static, Option<libc::c_int>> {
+        let look = tokio::task::spawn_blocking(move || purposes::open_flags(thread));
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
