@@ -5,6 +5,8 @@ use std::fs::{self, File};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -132,6 +134,82 @@ fn a_slow_node_shows_no_path_rather_than_the_old_one_until_it_has_followed() {
     wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir"));
     drop(dir);
     farm.finish();
+}
+
+#[test]
+fn a_slow_node_shows_no_old_path_below_a_moved_directory_either() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir/{one,two/deep} new");
+    let below = ["dir/one", "dir/two/deep"];
+    let dirs = below.map(|path| enter(&farm, &format!("old/{path}")));
+    farm.node(1).set_failpoints("fuse.make.begin hold");
+    let seen = thread::scope(|scope| {
+        // This keeps the old parent locked, so that the moved directory's own dentry can be neither moved nor dropped.
+        scope.spawn(|| fs::create_dir(farm.path(1, "old/other")).unwrap());
+        farm.node(1).wait_for_failpoint("fuse.make.begin");
+        rename(&farm, "old/dir", "new/dir");
+        let seen = dirs.each_ref().map(path_of);
+        farm.node(1).set_failpoints("");
+        seen
+    });
+    assert_eq!(seen, below.map(|path| farm.path(1, format!("old/{path} (deleted)"))));
+    let paths = below.map(|path| farm.path(1, format!("new/{path}")));
+    wait_until("the kernel to follow", || dirs.each_ref().map(path_of) == paths);
+    drop(dirs);
+    farm.finish();
+}
+
+/// Sixteen jobs on node 1 repeat a `step` without a pause. Its kernel must follow each of five moves all the same.
+fn expect_moves_beside(step: impl Fn(&Farm, usize) + Sync) {
+    const JOBS: usize = 16;
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/{0..4}/below new here there");
+    let dirs = [0, 1, 2, 3, 4].map(|dir| enter(&farm, &format!("old/{dir}/below")));
+    let (steps, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
+    let seen = thread::scope(|scope| {
+        scope.spawn(|| {
+            in_parallel(JOBS, |job| {
+                while !is_over.load(SeqCst) {
+                    step(&farm, job);
+                    steps.fetch_add(1, SeqCst);
+                }
+            })
+        });
+        let seen = [0, 1, 2, 3, 4].map(|dir| {
+            let before = steps.load(SeqCst);
+            wait_until("the jobs to be at work", || steps.load(SeqCst) > before + 4 * JOBS);
+            rename(&farm, &format!("old/{dir}"), &format!("new/{dir}"));
+            path_of(&dirs[dir])
+        });
+        is_over.store(true, SeqCst);
+        seen
+    });
+    assert_eq!(seen, [0, 1, 2, 3, 4].map(|dir| farm.path(1, format!("new/{dir}/below"))));
+    drop(dirs);
+    farm.finish();
+}
+
+#[test]
+fn a_directory_is_followed_while_jobs_keep_either_parent_busy() {
+    for parent in ["old", "new"] {
+        expect_moves_beside(|farm, job| {
+            let path = farm.path(1, format!("{parent}/frame{job}"));
+            File::create(&path).and_then(|_| fs::remove_file(&path)).unwrap();
+        });
+    }
+}
+
+#[test]
+fn a_directory_is_followed_while_jobs_keep_its_old_parent_locked_and_change_nothing() {
+    expect_moves_beside(|farm, _| _ = fs::create_dir(farm.path(1, "old/lock")));
+}
+
+#[test]
+fn a_directory_is_followed_while_jobs_keep_renaming_between_other_directories() {
+    expect_moves_beside(|farm, job| {
+        let [here, there] = ["here", "there"].map(|dir| farm.path(1, format!("{dir}/{job}")));
+        File::create(&here).and_then(|_| fs::rename(&here, there)).unwrap();
+    });
 }
 
 #[test]

@@ -61,6 +61,8 @@ pub struct Attributes {
     needs_expiry: Cell<bool>,
     /// The inode was made from attributes that were made up, so it never gets a timeout.
     pub is_placeholder: bool,
+    /// Until then the node must hear of every check of permissions (`calls::gaps`).
+    pub no_timeout_until: Cell<Instant>,
     /// Whether the kernel is about to take one off the count of links, and so must store one more than is true.
     pub is_losing_link: Cell<bool>,
     /// How often they have been expired. That makes the kernel discard the replies that are on their way.
@@ -78,6 +80,7 @@ impl Attributes {
             timeout_end: Instant::ZERO.into(),
             needs_expiry: false.into(),
             is_placeholder: false,
+            no_timeout_until: Instant::ZERO.into(),
             is_losing_link: false.into(),
             expiries: 0.into(),
         }
@@ -367,7 +370,7 @@ impl Cache {
     }
 
     fn grant(&self, state: &Attributes, valid_until: Instant) -> Timeout {
-        if state.is_placeholder || valid_until <= now() {
+        if state.is_placeholder || !(state.no_timeout_until.get()..valid_until).contains(&now()) {
             return Timeout::NONE;
         }
         state.needs_expiry.set(true);

@@ -11,7 +11,7 @@
 //! Node ids are never reused, so a request can never reach a file that took a deleted one's block.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::rc::{Rc, Weak};
 
 use allmend_env::{Bug, planted};
@@ -123,6 +123,8 @@ impl File {
 #[derive(Default)]
 struct Parent {
     names: usize,
+    /// Those of them that are directories.
+    directories: BTreeSet<u64>,
     /// Its directory, once the kernel has forgotten it.
     was: Option<FileId>,
 }
@@ -234,7 +236,9 @@ impl Inodes {
         self.take_name(&name);
         inode.last_parent.set(name.0);
         inode.names.borrow_mut().push(name.clone());
-        self.parents.entry(name.0).or_default().names += 1;
+        let parent = self.parents.entry(name.0).or_default();
+        parent.names += 1;
+        parent.directories.extend(inode.file.id.is_directory().then_some(inode.id.0));
         self.by_name.insert(name, inode);
     }
 
@@ -249,6 +253,12 @@ impl Inodes {
     /// The inode that has `name`.
     pub fn called(&self, name: &Name) -> Option<&Rc<Inode>> {
         self.by_name.get(name)
+    }
+
+    /// The directories that have their names in `parent`.
+    pub fn directories_in(&self, parent: NodeId) -> Vec<Rc<Inode>> {
+        let ids = self.parents.get(&parent).into_iter().flat_map(|parent| &parent.directories);
+        ids.filter_map(|id| self.get(NodeId(*id))).collect()
     }
 
     /// `name`, and the names of the directories above it.
@@ -276,6 +286,7 @@ impl Inodes {
         let inode = self.by_name.remove(name)?;
         let parent = self.parents.get_mut(&name.0).expect("every name is counted");
         parent.names -= 1;
+        parent.directories.remove(&inode.id.0);
         if parent.names == 0
             && let Some(Parent { was: Some(dir), .. }) = self.parents.remove(&name.0)
         {

@@ -2,7 +2,8 @@
 //!
 //! No notification moves a dentry. Only a lookup does, if it is answered with that very inode (`d_splice_alias`), and
 //! it fails if a lock is taken (`__d_unalias`). So the node walks to the new name on its own mount, and tries again
-//! until the dentry has moved. The same walk puts back a dentry that the kernel has dropped. `moves` says when.
+//! until the dentry has moved, while `gaps` keeps busy jobs out of its way. The same walk puts back a dentry that the
+//! kernel has dropped. `moves` says when.
 //!
 //! An inode that is being followed is a *stray*. In each *round* for it:
 //!
@@ -22,11 +23,11 @@ use bytes::Bytes;
 use tokio::sync::{Semaphore, oneshot};
 
 use super::Adapter;
+use super::gaps::{self, Gaps};
 use crate::cache::count;
 use crate::cache::inodes::{Inode, Name};
 use crate::kernel::Walk;
 use crate::protocol::abi::NodeId;
-use crate::protocol::notification::Notification;
 
 /// The pauses between two tries at one inode double from the first to the second.
 const PAUSES: [Duration; 2] = [Duration::from_millis(1), Duration::from_millis(50)];
@@ -48,6 +49,7 @@ pub struct Following {
     /// By the thread that walks.
     offers: RefCell<BTreeMap<u32, Offer>>,
     walks: Semaphore,
+    pub gaps: Gaps,
     /// The inodes whose dentries the kernel will move once a rename here is answered.
     pub being_renamed: RefCell<Vec<NodeId>>,
     pub followed: Cell<u64>,
@@ -93,8 +95,8 @@ struct Offer {
 
 impl Default for Following {
     fn default() -> Self {
-        let (strays, offers, being_renamed, followed, hidden) = Default::default();
-        Self { strays, offers, walks: Semaphore::new(WALKS_MAX), being_renamed, followed, hidden }
+        let (strays, offers, gaps, being_renamed, followed, hidden) = Default::default();
+        Self { strays, offers, walks: Semaphore::new(WALKS_MAX), gaps, being_renamed, followed, hidden }
     }
 }
 
@@ -220,14 +222,6 @@ impl Adapter {
         Some(Place { dir: inode.file.id, parent: self.file_of(parent)?, name: name.into() })
     }
 
-    /// Drops the dentry of `inode`, so that `getcwd` fails and does not show a path that may be another's by now.
-    pub(super) async fn hide(&self, inode: &Inode) -> Option<Name> {
-        let name = inode.name()?;
-        count(&self.following.hidden);
-        self.cache.kernel.notify(Notification::DropDentry(name.0, name.1.clone())).await;
-        Some(name)
-    }
-
     /// Runs rounds for `inode` until no more are asked for.
     async fn bring_home(self: Rc<Self>, inode: Rc<Inode>) {
         loop {
@@ -242,9 +236,10 @@ impl Adapter {
                 }
                 // A try that was thwarted at its very end may have moved it.
                 round.must_walk = true;
-                sleep(pause).await;
+                sleep(if self.following.gaps.are_being_made() { pause.min(gaps::POLL) } else { pause }).await;
                 pause = (2 * pause).min(PAUSES[1]);
             };
+            self.following.gaps.end(inode.id);
             if end == Walk::Impossible && self.is_misplaced(&inode, round.guess).await {
                 self.hide(&inode).await;
             }
@@ -255,10 +250,13 @@ impl Adapter {
         }
     }
 
-    /// Whether `inode` is known to have another name than its directory.
+    /// Whether `inode` has another name than its directory. If that cannot be learnt, the last news of a move stands.
     async fn is_misplaced(&self, inode: &Inode, guess: Option<Place>) -> bool {
-        let place = self.fs.place_of(inode.file.id, guess.or_else(|| self.place(inode))).await;
-        place.is_ok_and(|place| place != self.place(inode))
+        match self.fs.place_of(inode.file.id, guess.clone().or_else(|| self.place(inode))).await {
+            Ok(place) => place != self.place(inode),
+            Err(Error::NotFound | Error::Stale) => false,
+            Err(_) => guess.is_some() && guess != self.place(inode),
+        }
     }
 
     async fn try_to_move(&self, inode: &Rc<Inode>, round: &Round) -> Walk {
@@ -300,6 +298,11 @@ impl Adapter {
         let made = self.following.offers.borrow_mut().remove(&thread).and_then(|offer| offer.made);
         match made {
             _ if inode.is_forgotten() => Walk::Arrived,
+            // It was given the inode, so it has found a lock taken.
+            Some(_) if end == Walk::Thwarted => {
+                self.following.gaps.want(inode.id, inode.last_parent());
+                end
+            }
             _ if end != Walk::Arrived => end,
             // A reply with its old name may take effect after the walk, and so move it back.
             _ if is_move && inode.times_found.get() != times_found => Walk::Thwarted,

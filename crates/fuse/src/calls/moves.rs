@@ -5,7 +5,7 @@
 //!
 //! 1. **A call that may walk `..` gets no attributes of a directory that the kernel has in the wrong parent.** It needs
 //!    them for that, and they name the parent, and rest on a lock that a move takes. So `..` depends on no message.
-//! 2. A rename waits until the other nodes have followed. One that is slow drops the dentry, so that `getcwd` fails.
+//! 2. A rename waits until the other nodes have followed. One that is slow has `getcwd` fail meanwhile (`hiding`).
 //! 3. A lookup that contradicts a dentry makes the kernel drop it (`d_invalidate`), even if that has been moved since
 //!    the lookup began. The same thread then asks for that name again, and waits until the dentry is back.
 //! 4. A directory has one dentry. So a lookup of its new name *fetches* the inode that it has, and gets no alias.
@@ -66,8 +66,8 @@ pub struct Moves {
     former_names: RefCell<HashMap<Name, (Weak<Inode>, Instant)>>,
     /// By thread, the dentry that its last lookup may have contradicted.
     contradicted: RefCell<FxHashMap<u32, Contradiction>>,
-    /// The directories for which the kernel has yet to drop a dentry.
-    hiding: RefCell<Vec<FileId>>,
+    /// The inodes that are hidden, or being hidden, until they have been followed, and their directories.
+    pub hiding: RefCell<FxHashMap<NodeId, FileId>>,
     /// The renames here that wait for other nodes.
     announcing: Cell<usize>,
     /// The renames here that have returned without the word of some node.
@@ -115,7 +115,7 @@ impl Moves {
     }
 }
 
-fn can_move(inode: &Inode) -> bool {
+pub(super) fn can_move(inode: &Inode) -> bool {
     inode.file.id.is_directory()
         && inode.id != NodeId::ROOT
         && !inode.is_private.get()
@@ -246,7 +246,7 @@ impl Adapter {
         if timeout(CROSSED, &mut following).await.is_ok()
             || !is_crossed() && timeout(ANSWER_WITHIN - 2 * CROSSED, following).await.is_ok()
         {
-            let is_hiding = self.moves.hiding.borrow().contains(&place.dir);
+            let is_hiding = self.moves.hiding.borrow().values().any(|dir| *dir == place.dir);
             return !is_hiding && self.following.dropped_for(place.dir).is_empty() || is_crossed();
         }
         let mut strays = self.strays(place.dir, Some(&place));
@@ -254,22 +254,6 @@ impl Adapter {
         let hide = |inode| spawn(self.clone().hide_until_followed(inode));
         _ = timeout(CROSSED, join_all(strays.into_iter().map(hide))).await;
         is_crossed()
-    }
-
-    async fn hide_until_followed(self: Rc<Self>, inode: Rc<Inode>) {
-        let (dir, hiding) = (inode.file.id, &self.moves.hiding);
-        hiding.borrow_mut().push(dir);
-        let name = self.hide(&inode).await;
-        let index = hiding.borrow().iter().position(|it| *it == dir).expect("it was added above");
-        hiding.borrow_mut().swap_remove(index);
-        let Some(name) = name else { return };
-        reached("a directory was hidden until it was followed");
-        // That has waited for a lock, so the name may be another's by now.
-        let successor = self.cache.inodes.borrow().called(&name).cloned();
-        for inode in successor.into_iter().chain([inode]).filter(|inode| can_move(inode)) {
-            drop(self.follow(&inode, Cause::Dropped));
-            self.following.note_drop(&inode, dir);
-        }
     }
 
     /// The inodes of `dir` that may not be at `place`.

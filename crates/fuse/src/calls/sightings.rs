@@ -105,6 +105,12 @@ impl Sightings {
         self.threads.borrow().get(&thread).is_some_and(has)
     }
 
+    /// Whether either of the last two names that `thread` has looked up is in `dir`.
+    pub fn has_looked_in(&self, thread: u32, dir: NodeId) -> bool {
+        let has = |seen: &Thread| seen.names.iter().flatten().any(|((parent, _), _)| *parent == dir);
+        self.threads.borrow().get(&thread).is_some_and(has)
+    }
+
     /// `thread` has done with what it has looked up.
     pub fn clear(&self, thread: u32) {
         self.threads.borrow_mut().remove(&thread);

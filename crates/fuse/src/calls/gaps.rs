@@ -1,0 +1,166 @@
+//! Making a gap in the calls that keep a dentry from being moved.
+//!
+//! `__d_unalias` only tries the lock of the old parent and the mount's lock for renames, and a try fails while anybody
+//! holds the lock or waits for it (`__down_read_trylock`). A few busy jobs leave it no moment at which to succeed.
+//!
+//! But a call checks its right to search a directory before it queues for either lock (`may_lookup`), and sends a `GETATTR`
+//! for that. While a move is thwarted those are answered late, so the queue runs empty and the node's walk gets through.
+//!
+//! This only delays replies, so a wrong guess costs time and nothing else. And it delays them only while calls there keep
+//! ending: if one slow call has the lock, no gap would help.
+
+use std::cell::RefCell;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, reached, sleep};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::{Adapter, Answer};
+use crate::protocol::abi::{NodeId, Opcode};
+use crate::protocol::reply::Reply;
+use crate::protocol::request::Request;
+
+/// How often the node walks while calls are held back, and how often those look whether they may go on.
+pub const POLL: Duration = Duration::from_millis(2);
+
+/// Calls are held back until none has ended for this long, beyond twice the time that the last one took.
+const QUIET: Duration = Duration::from_millis(20);
+
+/// A move may be thwarted for another reason. So gaps are made only at the start of each period, which costs jobs
+/// a tenth of their time at worst.
+const EFFORT: Duration = Duration::from_secs(1);
+const PERIOD: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct Gaps(RefCell<State>);
+
+#[derive(Default)]
+struct State {
+    /// The inodes that the kernel has failed to move: the directory that each is in, and when it first failed.
+    thwarted: FxHashMap<NodeId, (NodeId, Instant)>,
+    /// The directories in which calls have been in their way.
+    queues: FxHashMap<NodeId, Queue>,
+    /// The threads that have no such lock at their next check: they have ended a call, or just reached the directory.
+    outside: FxHashSet<u32>,
+}
+
+#[derive(Default)]
+struct Queue {
+    closed_until: Instant,
+    /// Whoever has last looked a name up there, and so probably has the lock.
+    head: Option<u32>,
+}
+
+impl State {
+    /// Until when a gap may be made for the inodes in `dir`, or for any.
+    fn effort_end(&self, dir: Option<NodeId>) -> Option<Instant> {
+        let end = |since: Instant| {
+            since + PERIOD * (since.elapsed().as_secs() / PERIOD.as_secs()) as u32 + EFFORT
+        };
+        let concerned = self.thwarted.values().filter(|(parent, _)| dir.is_none_or(|dir| dir == *parent));
+        concerned.map(|(_, since)| end(*since)).max().filter(|end| now() < *end)
+    }
+}
+
+impl Gaps {
+    /// Asks for a gap in which to move `inode` out of `parent`.
+    pub fn want(&self, inode: NodeId, parent: NodeId) {
+        self.0.borrow_mut().thwarted.entry(inode).or_insert((parent, now())).0 = parent;
+    }
+
+    /// Says that `inode` needs none any more.
+    pub fn end(&self, inode: NodeId) {
+        let mut state = self.0.borrow_mut();
+        state.thwarted.remove(&inode);
+        if state.thwarted.is_empty() {
+            *state = State::default();
+        }
+    }
+
+    pub fn are_wanted(&self) -> bool {
+        !self.0.borrow().thwarted.is_empty()
+    }
+
+    /// Whether any calls are being held back.
+    pub fn are_being_made(&self) -> bool {
+        self.0.borrow().queues.values().any(|queue| now() < queue.closed_until)
+    }
+
+    fn track(&self, thread: u32, opcode: Opcode, answer: &Answer) {
+        let mut state = self.0.borrow_mut();
+        match (opcode, answer) {
+            (Opcode::Getattr | Opcode::Getxattr, _) => {}
+            (Opcode::Lookup, Ok(Reply::Entry(entry))) if state.queues.contains_key(&entry.inode()) => {
+                state.outside.insert(thread);
+            }
+            (Opcode::Lookup, _) => _ = state.outside.remove(&thread),
+            _ => _ = state.outside.insert(thread),
+        }
+    }
+
+    /// Notes that `thread` checks `dir`. True if it has yet to queue for the lock.
+    fn is_first_check(&self, dir: NodeId, thread: u32) -> bool {
+        let mut state = self.0.borrow_mut();
+        state.queues.contains_key(&dir) && state.outside.remove(&thread)
+    }
+
+    fn holds_back(&self, dir: NodeId, thread: u32) -> bool {
+        let is_closed = |queue: &Queue| now() < queue.closed_until && queue.head != Some(thread);
+        self.0.borrow().queues.get(&dir).is_some_and(is_closed)
+    }
+}
+
+impl Adapter {
+    /// [`Adapter::dispatch`], while gaps [are wanted](Gaps::are_wanted).
+    pub(super) async fn dispatch_with_gaps(&self, opcode: Opcode, request: &mut Request) -> Answer {
+        let (dir, thread, began) = (request.inode(), request.header.thread, now());
+        if opcode == Opcode::Getattr {
+            self.leave_gap(dir, thread).await;
+        }
+        let changes_parent = matches!(opcode, Opcode::Rename | Opcode::Rename2)
+            && request.peek().is_ok_and(|new_parent| NodeId(new_parent) != dir);
+        let answer = self.dispatch(opcode, request).await;
+        self.note_for_gap(opcode, dir, thread, began.elapsed(), changes_parent);
+        self.following.gaps.track(thread, opcode, &answer);
+        answer
+    }
+
+    /// Notes the answer to a request of `thread` about `dir`, which `took` so long. A rename that `changes_parent` has had
+    /// the mount's lock.
+    fn note_for_gap(&self, opcode: Opcode, dir: NodeId, thread: u32, took: Duration, changes_parent: bool) {
+        use Opcode::{Create, Link, Lookup, Mkdir, Mknod, Rename, Rename2, Rmdir, Symlink, Unlink};
+        if !matches!(opcode, Lookup | Create | Link | Mkdir | Mknod | Symlink | Rename | Rename2 | Rmdir | Unlink)
+            || self.following.is_walking(thread)
+        {
+            return;
+        }
+        let mut state = self.following.gaps.0.borrow_mut();
+        let Some(effort_end) = state.effort_end((!changes_parent).then_some(dir)) else { return };
+        let queue = state.queues.entry(dir).or_default();
+        queue.closed_until = queue.closed_until.max(effort_end.min(now() + QUIET + 2 * took));
+        queue.head = (opcode == Lookup).then_some(thread);
+        if opcode != Lookup {
+            self.sightings.clear(thread);
+        }
+        // With a timeout the kernel would check without asking.
+        self.inode(dir).iter().for_each(|dir| dir.attributes.no_timeout_until.set(queue.closed_until));
+    }
+
+    /// Delays a `GETATTR` of `thread` if its call would next queue for a lock that the node is waiting to try.
+    async fn leave_gap(&self, dir: NodeId, thread: u32) {
+        if self.following.is_walking(thread) || self.cache.kernel.is_ours(thread) {
+            return;
+        }
+        // The kernel checks once more with the lock held (`may_o_create`, `may_create`, `may_delete`).
+        let gaps = &self.following.gaps;
+        if gaps.is_first_check(dir, thread) {
+            while gaps.holds_back(dir, thread) {
+                reached("a call left a gap for a dentry's move");
+                sleep(POLL).await;
+            }
+        } else if gaps.holds_back(dir, thread) && self.sightings.has_looked_in(thread, dir) {
+            // A call that fails after its lookup ends without a request, so this may be the first check of the next.
+            sleep(POLL).await;
+        }
+    }
+}

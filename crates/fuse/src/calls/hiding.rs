@@ -1,0 +1,71 @@
+//! Taking a moved directory's path away while the kernel cannot be given the new one.
+//!
+//! The old path may be another job's by now, so `getcwd` had better fail. It does only if the working directory's own
+//! dentry is unhashed (`d_unlinked`). So the dentries of the directories below are dropped too. All are put back once the
+//! kernel has followed.
+
+use std::rc::Rc;
+
+use allmend_env::{Pace, reached};
+use futures::future::join_all;
+
+use super::Adapter;
+use super::following::Cause;
+use super::moves::can_move;
+use crate::cache::count;
+use crate::cache::inodes::{Inode, Name};
+use crate::protocol::notification::Notification;
+
+impl Adapter {
+    /// Drops the dentry of `inode`, and those of the directories below. Returns the names that it has dropped.
+    pub(super) async fn hide(&self, inode: &Rc<Inode>) -> Vec<(Rc<Inode>, Name)> {
+        count(&self.following.hidden);
+        let before = inode.name();
+        let below = async {
+            let (mut dropped, pace) = (Vec::new(), Pace::default());
+            let mut next = self.cache.inodes.borrow().directories_in(inode.id);
+            while let Some(dir) = next.pop().filter(|_| inode.name() == before || inode.name().is_none()) {
+                pace.step().await;
+                dropped.extend(self.drop_dentry(&dir).await);
+                next.extend(self.cache.inodes.borrow().directories_in(dir.id));
+            }
+            dropped
+        };
+        // Side by side, since the first waits for the very lock that keeps the kernel from following.
+        let (top, below) = futures::join!(self.drop_dentry(inode), below);
+        top.into_iter().chain(below).collect()
+    }
+
+    async fn drop_dentry(&self, inode: &Rc<Inode>) -> Option<(Rc<Inode>, Name)> {
+        let name = inode.name().filter(|_| !inode.is_forgotten())?;
+        self.cache.kernel.notify(Notification::DropDentry(name.0, name.1.clone())).await;
+        Some((inode.clone(), name))
+    }
+
+    pub(super) async fn hide_until_followed(self: Rc<Self>, inode: Rc<Inode>) {
+        let (dir, hiding) = (inode.file.id, &self.moves.hiding);
+        if hiding.borrow_mut().insert(inode.id, dir).is_some() {
+            return;
+        }
+        let dropped = self.hide(&inode).await;
+        reached("a directory was hidden until it was followed");
+        let put_back = |(inode, name): &(Rc<Inode>, Name)| {
+            // The drop has waited for a lock, so the name may have been another's by then.
+            let successor = self.cache.inodes.borrow().called(name).cloned();
+            let both = successor.into_iter().chain([inode.clone()]).filter(|inode| can_move(inode));
+            join_all(both.map(|inode| {
+                let following = self.follow(&inode, Cause::Dropped);
+                self.following.note_drop(&inode, dir);
+                following
+            }))
+        };
+        let (top, below): (Vec<_>, Vec<_>) = dropped.iter().partition(|(it, _)| it.id == inode.id);
+        // Until the top is back, a walk to those below would find them by way of a second inode, and move them there.
+        join_all(top.into_iter().map(put_back)).await;
+        self.follow(&inode, Cause::Moved(None)).await;
+        // The kernel forgets those that nobody uses.
+        self.cache.hear_backlog().await;
+        below.into_iter().for_each(|it| drop(put_back(it)));
+        hiding.borrow_mut().remove(&inode.id);
+    }
+}
