@@ -137,14 +137,14 @@ fn a_slow_node_shows_no_path_rather_than_the_old_one_until_it_has_followed() {
 }
 
 #[test]
-fn a_slow_node_shows_no_old_path_below_a_moved_directory_either() {
+fn no_old_path_shows_in_or_below_a_moved_directory_whose_old_parent_stays_locked() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/dir/{one,two/deep} new");
-    let below = ["dir/one", "dir/two/deep"];
+    let below = ["dir", "dir/one", "dir/two/deep"];
     let dirs = below.map(|path| enter(&farm, &format!("old/{path}")));
     farm.node(1).set_failpoints("fuse.make.begin hold");
     let seen = thread::scope(|scope| {
-        // This keeps the old parent locked, so that the moved directory's own dentry can be neither moved nor dropped.
+        // This keeps the old parent locked, so that no notification can drop the moved directory's own dentry either.
         scope.spawn(|| fs::create_dir(farm.path(1, "old/other")).unwrap());
         farm.node(1).wait_for_failpoint("fuse.make.begin");
         rename(&farm, "old/dir", "new/dir");

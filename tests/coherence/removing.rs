@@ -52,6 +52,8 @@ fn a_directory_that_is_exchanged_from_under_an_rmdir_stays_alive_whatever_other_
     let forgets = || node.counter("/fuse/calls/forget") + node.counter("/fuse/calls/batchforget");
     let removed = thread::scope(|scope| {
         let rival = || {
+            // If the node heard of the exchange, it would look at the old name before the other thread does.
+            node.set_failpoints("fuse.remove.begin hold\nfs.moved.begin hold");
             exchange(&farm, 0, "top/dir", "top/other");
             // The kernel forgets the answer, which does not match its dentry, and then waits for the `rmdir`.
             let before = forgets();

@@ -49,6 +49,8 @@ pub struct Following {
     /// By the thread that walks.
     offers: RefCell<BTreeMap<u32, Offer>>,
     walks: Semaphore,
+    /// These may sleep for long, and must not use up the turns of the others.
+    walks_to_old_names: Semaphore,
     pub gaps: Gaps,
     /// The inodes whose dentries the kernel will move once a rename here is answered.
     pub being_renamed: RefCell<Vec<NodeId>>,
@@ -91,12 +93,15 @@ struct Offer {
     /// The name under which it was last given.
     made: Option<Name>,
     patience: Duration,
+    /// The walk is only to have the dentry dropped, and is offered nothing.
+    is_to_old_name: bool,
 }
 
 impl Default for Following {
     fn default() -> Self {
         let (strays, offers, gaps, being_renamed, followed, hidden) = Default::default();
-        Self { strays, offers, walks: Semaphore::new(WALKS_MAX), gaps, being_renamed, followed, hidden }
+        let [walks, walks_to_old_names] = [WALKS_MAX; 2].map(Semaphore::new);
+        Self { strays, offers, walks, walks_to_old_names, gaps, being_renamed, followed, hidden }
     }
 }
 
@@ -180,7 +185,7 @@ impl Following {
     /// The inode to give `thread`, if it is one of ours and has found what it is after.
     pub fn offer(&self, thread: u32, name: &Name, found: FileId) -> Option<Rc<Inode>> {
         let mut offers = self.offers.borrow_mut();
-        let offer = offers.get_mut(&thread)?;
+        let offer = offers.get_mut(&thread).filter(|offer| !offer.is_to_old_name)?;
         offer.made = (offer.inode.file.id == found && !offer.inode.is_forgotten()).then(|| name.clone());
         offer.made.as_ref()?;
         let mut strays = self.strays.borrow_mut();
@@ -292,7 +297,7 @@ impl Adapter {
             return Walk::Thwarted;
         }
         let before = inode.name();
-        let offer = Offer { inode: inode.clone(), made: None, patience };
+        let offer = Offer { inode: inode.clone(), made: None, patience, is_to_old_name: false };
         self.following.offers.borrow_mut().insert(thread, offer);
         let end = walk.await;
         let made = self.following.offers.borrow_mut().remove(&thread).and_then(|offer| offer.made);
@@ -313,6 +318,19 @@ impl Adapter {
             }
             _ => Walk::Thwarted,
         }
+    }
+
+    /// Has the kernel ask about the name that `inode` has lost. It drops the dentry on hearing the answer, and takes no
+    /// lock until after that (`lookup_fast`).
+    pub(super) async fn walk_to_old_name(&self, inode: &Rc<Inode>) -> Option<()> {
+        let _turn = self.following.walks_to_old_names.acquire().await;
+        let mut path = Vec::from_iter(self.cache.inodes.borrow().way_to(&inode.name()?).map(|(_, name)| name));
+        path.reverse();
+        let (thread, walk) = self.cache.kernel.walker(path).await?;
+        let offer = Offer { inode: inode.clone(), made: None, patience: PATIENCE, is_to_old_name: true };
+        self.following.offers.borrow_mut().insert(thread, offer);
+        walk.await;
+        self.following.offers.borrow_mut().remove(&thread).map(drop)
     }
 
     fn arrive(&self, inode: &Rc<Inode>, name: Name) {

@@ -4,9 +4,11 @@
 //! dentry is unhashed (`d_unlinked`). So the dentries of the directories below are dropped too. All are put back once the
 //! kernel has followed.
 
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_env::{Pace, reached};
+use allmend_env::{Pace, reached, timeout};
 use futures::future::join_all;
 
 use super::Adapter;
@@ -15,6 +17,9 @@ use super::moves::can_move;
 use crate::cache::count;
 use crate::cache::inodes::{Inode, Name};
 use crate::protocol::notification::Notification;
+
+/// A notification that takes longer is probably waiting for its directory's lock.
+const LOCKED_AFTER: Duration = Duration::from_millis(3);
 
 impl Adapter {
     /// Drops the dentry of `inode`, and those of the directories below. Returns the names that it has dropped.
@@ -31,8 +36,15 @@ impl Adapter {
             }
             dropped
         };
-        // Side by side, since the first waits for the very lock that keeps the kernel from following.
-        let (top, below) = futures::join!(self.drop_dentry(inode), below);
+        // This notification may wait for the very lock that keeps the kernel from following.
+        let top = async {
+            let mut dropping = pin!(self.drop_dentry(inode));
+            if let Ok(dropped) = timeout(LOCKED_AFTER, &mut dropping).await {
+                return dropped;
+            }
+            futures::join!(dropping, self.walk_to_old_name(inode)).0
+        };
+        let (top, below) = futures::join!(top, below);
         top.into_iter().chain(below).collect()
     }
 
