@@ -127,14 +127,14 @@ impl Fs {
         let speaks = |node, version| self.cluster.protocol_with(node).is_none_or(|it| it >= version);
         let listed = async {
             sleep(PROMPT).await;
-            self.locks.holders(Lock::Presence(dir.block()).key()).await.unwrap_or_default()
+            self.locks.holders(Lock::Presence(dir.block()).key()).await.ok()
         }
         .shared();
         let is_present = async |node| {
             !is_unheard_of
                 && (dir.creator() == Some(node)
                     || !speaks(node, Protocols::PRESENCE)
-                    || listed.clone().await.contains(&node))
+                    || listed.clone().await.is_none_or(|holders| holders.contains(&node)))
         };
         let tell = async |node| {
             tokio::select! {

@@ -60,9 +60,15 @@ struct Retry {
     target: Option<Target>,
     obstacle: Option<(Name, Entry)>,
     /// What it has looked up last.
-    found: Vec<(NodeId, Weak<Handle>)>,
+    found: Vec<Held>,
     /// Whether it has asked for the attributes of a file that is no directory.
     has_arrived: bool,
+}
+
+struct Held {
+    inode: NodeId,
+    is_directory: bool,
+    handle: Weak<Handle>,
 }
 
 impl Retry {
@@ -154,7 +160,7 @@ impl Retries {
     pub fn held_for(&self, request: &Request) -> Vec<Rc<Handle>> {
         let threads = self.threads.borrow();
         let found = threads.get(&request.header.thread).into_iter().flat_map(|retry| &retry.found);
-        found.filter_map(|(_, handle)| handle.upgrade()).collect()
+        found.filter_map(|held| held.handle.upgrade()).collect()
     }
 
     /// Notes an answer, and returns what to send.
@@ -177,8 +183,10 @@ impl Retries {
         }
         let target = ended.as_ref().and_then(|retry| retry.target.clone());
         let obstacle = ended.as_ref().and_then(|retry| retry.obstacle.clone());
-        // Only a directory whose lock is on another node can be freed although it was held.
-        if ended.is_some_and(|retry| retry.found.iter().any(|(inode, _)| *inode == request.inode())) {
+        // Only a directory whose lock is on another node can be freed although it was held. Any other file has outlasted
+        // its hold, which says nothing of whether its name is empty.
+        let is_it = |held: &Held| held.is_directory && held.inode == request.inode();
+        if ended.is_some_and(|retry| retry.found.iter().any(is_it)) {
             return Err(Errno::NOENT);
         }
         count(&self.sent_back);
@@ -205,7 +213,7 @@ impl Adapter {
         let handle = Rc::new(handle);
         if let Some(Retry { found, .. }) = self.retries.threads.borrow_mut().get_mut(&request.header.thread) {
             found.drain(..found.len().saturating_sub(HELD_MAX - 1));
-            found.push((inode, Rc::downgrade(&handle)));
+            found.push(Held { inode, is_directory: handle.file().is_directory(), handle: Rc::downgrade(&handle) });
         }
         self.keep_for_a_moment(handle);
     }
@@ -239,6 +247,19 @@ mod tests {
             meanwhile(&retries, &request).await;
             retries.is_retrying(&request) && retries.wants_private(&request, &target)
         })
+    }
+
+    #[test]
+    fn a_second_try_that_outlasts_the_hold_on_its_file_is_not_told_that_the_name_is_empty() {
+        let request = Request::parse(InHeader { thread: 7, ..InHeader::new_zeroed() }.as_bytes()).unwrap();
+        let retries = Retries::default();
+        let error = Sim::new(0).block_on(async {
+            _ = retries.answered(Opcode::Open, &request, Err(Errno::STALE));
+            let held = Held { inode: request.inode(), is_directory: false, handle: Weak::new() };
+            retries.threads.borrow_mut().get_mut(&7).unwrap().found.push(held);
+            retries.answered(Opcode::Open, &request, Err(Errno::STALE)).err()
+        });
+        assert_eq!(error, Some(Errno::STALE));
     }
 
     #[test]
