@@ -547,9 +547,7 @@ fn an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to() {
 
 #[test]
 fn so_can_one_that_only_a_path_descriptor_holds() {
-    allmend_env::known_race("link-misses-a-file-that-has-a-name", "the file has a name", || {
-        link_after_a_removal(rustix::fs::OFlags::PATH);
-    });
+    link_after_a_removal(rustix::fs::OFlags::PATH);
 }
 
 fn link_after_a_removal(how: rustix::fs::OFlags) {

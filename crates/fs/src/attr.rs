@@ -32,6 +32,11 @@ impl Fs {
         self.stat(file).await.map(|(attr, _)| attr)
     }
 
+    /// How many names `file` has, if its lock is here. This sends nothing.
+    pub fn links_at_hand(&self, file: FileId) -> Option<u32> {
+        Some(self.shared_at_once(file)?.fields().links.get())
+    }
+
     /// [`Fs::getattr`], after which this node has the lock.
     pub async fn getattr_locked(&self, file: FileId, exclusively: bool) -> Result<Attr> {
         Ok(match exclusively {

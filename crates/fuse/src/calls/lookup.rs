@@ -69,6 +69,9 @@ impl Adapter {
         }
         let expected = self.expected_under(&name);
         let told = self.tell_name(parent, &name, request).await;
+        if matches!(told, Err(Errno::NOENT)) && self.recounts.are_due() {
+            Box::pin(self.recount_before_link(thread)).await;
+        }
         let (sighting, kind) = told.as_ref().map_or((Sighting::Nothing, None), |told| (told.1, Some(told.2)));
         self.note_contradiction(thread, &name, expected, sighting);
         // One that sends its call back is no part of the second try.
