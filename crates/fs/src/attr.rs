@@ -21,7 +21,8 @@ impl Question for Stat {
     /// The inode's fields.
     type Answer = bytes::Bytes;
 
-    async fn answer(&self, _: &Fs, dir: &Shared) -> Result<Self::Answer> {
+    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer> {
+        fs.directories.shown.note_all(dir.id);
         Ok(bytes::Bytes::copy_from_slice(dir.fields().as_bytes()))
     }
 }
@@ -29,7 +30,22 @@ impl Question for Stat {
 impl Fs {
     /// The attributes of `file`.
     pub async fn getattr(&self, file: FileId) -> Result<Attr> {
+        // Its times tell whether any of its names has changed.
+        if file.is_directory() {
+            self.directories.shown.note_all(file);
+        }
+        self.getattr_for_check(file).await
+    }
+
+    /// [`Fs::getattr`], if nobody will be shown the times or the count of links.
+    pub async fn getattr_for_check(&self, file: FileId) -> Result<Attr> {
         self.stat(file).await.map(|(attr, _)| attr)
+    }
+
+    /// Whether other nodes have `dir` changed by its owner. [`Fs::getattr`] then costs each change that is under way a round trip.
+    pub fn is_hot(&self, dir: FileId) -> bool {
+        self.is_owned_elsewhere(dir)
+            || self.inodes.borrow().get(&dir).is_some_and(|dir| dir.ownership.is_serving())
     }
 
     /// How many names `file` has, if its lock is here. This sends nothing.

@@ -40,7 +40,7 @@ pub(crate) struct Directories {
     listings: owner::Listings,
     lanes: owner::Lanes,
     pending_requests: owner::PendingRequests,
-    shown: shown::Shown,
+    pub shown: shown::Shown,
     moves: moves::Moves,
     pub walks: prefetch::Walks,
 }

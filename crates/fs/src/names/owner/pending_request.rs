@@ -13,7 +13,7 @@
 //!   its caller for as long, unless the owner agrees to a *withdrawal* sooner. No two clocks are compared.
 //!
 //! Nothing can keep a caller after `umount -f` or a loss of power. But it was waiting at some moment after the reading,
-//! and the change counts as made then if nobody has read its names since. Otherwise the update is confirmed. A forwarded
+//! and the change counts as made then if nobody has since read its names or the directory's times. Otherwise the update is confirmed. A forwarded
 //! call, which takes whatever its names stand for by then, always is.
 //!
 //! A withdrawal cannot overtake its request. Both go over one link, which keeps their order through any reconnection,
@@ -30,6 +30,7 @@ use allmend_format::{FileId, NodeId, Protocols, Slot};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
+use crate::inode::Exclusive;
 use crate::{Error, Fs, Interrupt, Lock, Result, interrupt, peers};
 
 /// It outlasts the queue of a busy owner, and lets a killed caller end within a second.
@@ -188,11 +189,15 @@ impl Fs {
     pub(super) fn unless_overtaken<'a>(
         &self,
         order: Order,
-        dir: FileId,
+        dir: &Exclusive,
         mut names: impl Iterator<Item = &'a [u8]>,
     ) -> Order {
-        let is_unread = |name| Some(self.directories.shown.last(dir, name).as_nanos()) <= order.reading.0;
-        match self.locks.is_sticky(Lock::File(dir).key()) && names.all(is_unread) {
+        let is_unread = |name| Some(self.directories.shown.last(dir.id, name).as_nanos()) <= order.reading.0;
+        // The kernel answers a `stat` from what it has cached, without our knowing.
+        match self.locks.is_sticky(Lock::File(dir.id).key())
+            && !dir.is_cached_above.get()
+            && names.all(is_unread)
+        {
             true => order,
             false => Order { reading: Reading::default(), ..order },
         }

@@ -140,7 +140,7 @@ impl Fs {
         if dir.is_prepared() || *description != Description::of(self, dir).await? {
             return Ok(Verdict::Declined);
         }
-        let order = self.unless_overtaken(order, dir.id, steps.iter().map(|step| &*step.name));
+        let order = self.unless_overtaken(order, dir, steps.iter().map(|step| &*step.name));
         let space = Reservation::empty(&self.pool);
         let (time, mut edit) = (now(), Edit::new(self, dir, &space));
         for (step, steps_left) in steps.iter().zip((0..steps.len()).rev()) {

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
-use allmend_env::{Instant, known_bug, now, sleep, timeout};
+use allmend_env::{Instant, now, sleep, timeout};
 use allmend_format::Protocols;
 use allmend_fs::{Config, Error, FileId, Fs, Interrupt, KernelCache, Recall, Rename, Result, WriteAt};
 use futures::future::LocalBoxFuture;
@@ -369,9 +369,7 @@ fn no_name_that_was_looked_up_comes_or_goes_just_after_its_asker_has_lost_power(
 
 #[test]
 fn no_directory_gets_a_new_time_just_after_an_asker_has_lost_power() {
-    known_bug("failed-call-of-a-dead-node-can-land-late", "it appeared", || {
-        after_a_loss_of_power(0, async |fs, dir| fs.getattr(dir).await.unwrap().modified);
-    });
+    after_a_loss_of_power(0, async |fs, dir| fs.getattr(dir).await.unwrap().modified);
 }
 
 #[test]
