@@ -4,6 +4,9 @@
 //! knows its times. But its mode, its user and its group rest on the access lock, which stays here. So when the owner is
 //! slow, the node looks at the caller, and gives a mere check those with the times that it knew last.
 //!
+//! It does so at once in a hot directory. There the owner must know whether anybody has been shown the times, since
+//! it may then make no change for a call that has failed meanwhile (`Fs::is_hot`).
+//!
 //! No `stat` can show such times. The reply has no timeout, so each `stat` sends a request of its own, and waits.
 
 use std::pin::pin;
@@ -32,10 +35,18 @@ pub enum Learnt {
 impl Adapter {
     /// The attributes of `inode`, or as much of them as `thread` needs if they are slow to come.
     pub(super) async fn learn_attributes(&self, inode: &Inode, thread: u32) -> Result<Learnt, Error> {
-        let mut all = pin!(self.fs.getattr(inode.file.id));
-        if !inode.file.id.is_directory() {
-            return all.await.map(Learnt::All);
+        let file = inode.file.id;
+        if !file.is_directory() {
+            return self.fs.getattr(file).await.map(Learnt::All);
         }
+        // Whoever is shown a hot directory's times makes its owner confirm the changes that are on their way.
+        let is_check = self.fs.is_hot(file) && self.cache.kernel.is_checking(thread).await;
+        if is_check && let Some(rights) = Box::pin(self.rights_at_home(inode, thread)).await {
+            return Ok(Learnt::Rights(rights));
+        }
+        let mut all = pin!(async {
+            if is_check { self.fs.getattr_for_check(file).await } else { self.fs.getattr(file).await }
+        });
         let hurry_until = &inode.attributes.rights.hurry_until;
         let rights = async || Box::pin(self.rights_for_check(inode, thread)).await;
         let in_the_end = async {
@@ -62,6 +73,12 @@ impl Adapter {
         if !self.cache.kernel.is_checking(thread).await {
             return None;
         }
+        self.rights_at_home(inode, thread).await
+    }
+
+    /// The same, if `thread` is known to be checking.
+    async fn rights_at_home(&self, inode: &Inode, thread: u32) -> Option<Permissions> {
+        self.fs.remembered_permissions(inode.file.id)?;
         // The attributes would also have shown that `..` leads to the right place (rule 1 in `moves`).
         let may_climb = async { self.may_climb(thread, self.cache.kernel.purpose(thread).await).await };
         tokio::select! {
