@@ -115,7 +115,8 @@ fn a_watched_directory_keeps_its_inode_when_its_parent_is_forgotten() {
 #[test]
 fn an_owner_may_change_a_withheld_file_by_a_path_descriptor_though_a_stranger_found_it_first() {
     let farm = Farm::new(2);
-    let (strangers, owners) = while_withheld(&farm, "777", |path| (find(7001, path), find_as_owner(&farm, path)));
+    let (strangers, owners) =
+        while_withheld(&farm, "777", |path| (find(7001, path), find_as_owner(&farm, path)));
     let path = format!("/proc/self/fd/{}", owners.as_raw_fd());
     assert_eq!(as_user(7002, &[], || rustix::fs::chmod(&path, 0o600.into())), Ok(()));
     drop((strangers, owners));

@@ -352,7 +352,9 @@ fn the_owner_of_a_withheld_file_is_obeyed_though_another_user_has_looked_it_up()
             become_user(7000);
             rustix::fs::chmod(&path, 0o600.into())
         });
-        wait_until("the owner's call", || owner.is_finished() || node.log().contains("failpoint fuse.lookup.before_owner\n"));
+        wait_until("the owner's call", || {
+            owner.is_finished() || node.log().contains("failpoint fuse.lookup.before_owner\n")
+        });
         farm.node(0).set_failpoints("");
         owner.join().unwrap()
     });

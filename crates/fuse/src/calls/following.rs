@@ -324,7 +324,8 @@ impl Adapter {
     /// lock until after that (`lookup_fast`).
     pub(super) async fn walk_to_old_name(&self, inode: &Rc<Inode>) -> Option<()> {
         let _turn = self.following.walks_to_old_names.acquire().await;
-        let mut path = Vec::from_iter(self.cache.inodes.borrow().way_to(&inode.name()?).map(|(_, name)| name));
+        let mut path =
+            Vec::from_iter(self.cache.inodes.borrow().way_to(&inode.name()?).map(|(_, name)| name));
         path.reverse();
         let (thread, walk) = self.cache.kernel.walker(path).await?;
         let offer = Offer { inode: inode.clone(), made: None, patience: PATIENCE, is_to_old_name: true };

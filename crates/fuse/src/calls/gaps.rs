@@ -54,9 +54,8 @@ struct Queue {
 impl State {
     /// Until when a gap may be made for the inodes in `dir`, or for any.
     fn effort_end(&self, dir: Option<NodeId>) -> Option<Instant> {
-        let end = |since: Instant| {
-            since + PERIOD * (since.elapsed().as_secs() / PERIOD.as_secs()) as u32 + EFFORT
-        };
+        let end =
+            |since: Instant| since + PERIOD * (since.elapsed().as_secs() / PERIOD.as_secs()) as u32 + EFFORT;
         let concerned = self.thwarted.values().filter(|(parent, _)| dir.is_none_or(|dir| dir == *parent));
         concerned.map(|(_, since)| end(*since)).max().filter(|end| now() < *end)
     }
@@ -129,8 +128,10 @@ impl Adapter {
     /// the mount's lock.
     fn note_for_gap(&self, opcode: Opcode, dir: NodeId, thread: u32, took: Duration, changes_parent: bool) {
         use Opcode::{Create, Link, Lookup, Mkdir, Mknod, Rename, Rename2, Rmdir, Symlink, Unlink};
-        if !matches!(opcode, Lookup | Create | Link | Mkdir | Mknod | Symlink | Rename | Rename2 | Rmdir | Unlink)
-            || self.following.is_walking(thread)
+        if !matches!(
+            opcode,
+            Lookup | Create | Link | Mkdir | Mknod | Symlink | Rename | Rename2 | Rmdir | Unlink
+        ) || self.following.is_walking(thread)
         {
             return;
         }

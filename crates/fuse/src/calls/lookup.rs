@@ -278,7 +278,8 @@ impl Adapter {
             Purpose::Remove { .. } | Purpose::Rename { .. } => is_sticky,
             // `may_create_in_sticky`. And a change through an `O_PATH` descriptor will come without another lookup.
             _ => self.cache.kernel.open_flags(thread).await.is_some_and(|flags| {
-                flags & libc::O_PATH != 0 || is_sticky && flags & (libc::O_CREAT | libc::O_EXCL) == libc::O_CREAT
+                flags & libc::O_PATH != 0
+                    || is_sticky && flags & (libc::O_CREAT | libc::O_EXCL) == libc::O_CREAT
             }),
         }
     }

@@ -98,7 +98,10 @@ impl Adapter {
             };
         }
         // Nobody knows its mode any more, but a walk that starts in it would find no name there and could make none.
-        if parent.is_none() && !self.sightings.has_found(thread, dir.id) && self.cache.kernel.is_checking(thread).await {
+        if parent.is_none()
+            && !self.sightings.has_found(thread, dir.id)
+            && self.cache.kernel.is_checking(thread).await
+        {
             return Err(Errno::NOENT);
         }
         // The kernel has not marked it dead, and would say `EINVAL` if its dentry is below the source (`lock_rename`).

@@ -213,7 +213,11 @@ impl Adapter {
         let handle = Rc::new(handle);
         if let Some(Retry { found, .. }) = self.retries.threads.borrow_mut().get_mut(&request.header.thread) {
             found.drain(..found.len().saturating_sub(HELD_MAX - 1));
-            found.push(Held { inode, is_directory: handle.file().is_directory(), handle: Rc::downgrade(&handle) });
+            found.push(Held {
+                inode,
+                is_directory: handle.file().is_directory(),
+                handle: Rc::downgrade(&handle),
+            });
         }
         self.keep_for_a_moment(handle);
     }
