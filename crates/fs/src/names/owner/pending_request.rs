@@ -194,10 +194,8 @@ impl Fs {
     ) -> Order {
         let is_unread = |name| Some(self.directories.shown.last(dir.id, name).as_nanos()) <= order.reading.0;
         // The kernel answers a `stat` from what it has cached, without our knowing.
-        match self.locks.is_sticky(Lock::File(dir.id).key())
-            && !dir.is_cached_above.get()
-            && names.all(is_unread)
-        {
+        let is_cached = dir.is_cached_above.get() && self.kernel_cache().is_some();
+        match self.locks.is_sticky(Lock::File(dir.id).key()) && !is_cached && names.all(is_unread) {
             true => order,
             false => Order { reading: Reading::default(), ..order },
         }
