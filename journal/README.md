@@ -57,6 +57,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 ## The kernel and the disk
 
 - [kernel-boundary](decisions/kernel-boundary.md): the node checks rights, each name has its own inode, and nobody looks at a caller's system call.
+- [what-fuse-forces-on-names](decisions/what-fuse-forces-on-names.md): which faults of names no server can mend, by the kernel's source.
 - [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
 - [kernel-caches](decisions/kernel-caches.md), [kernel-races](decisions/kernel-races.md): the first boundary, which those replaced, and what it taught.
 - [killed-callers](decisions/killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
@@ -95,7 +96,6 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
 - [The `fsync` of a directory says `EIO` for another file's lost write](bugs/a-directorys-fsync-reports-another-files-loss.md)
 - [A write at the end of a short append of many segments is dropped](bugs/an-append-after-a-short-one-is-dropped.md)
-- [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
 - [Stores to a mapping died with their node after their lock had been given up](bugs/stores-died-after-their-lock-was-given-up.md)
 - [A full thin disk that cannot flush stops recovery](bugs/a-full-disk-that-cannot-flush-stops-recovery.md)
 - [A hung controller held up calls that had nothing to do with it](bugs/a-hung-controller-held-up-bystanders.md)
@@ -125,7 +125,6 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bugs/a-fill-waited-for-a-size-that-waited-for-it.md)
 - [A hole whose edge could not be written stopped every change of its file](bugs/a-hole-with-a-bad-edge-stops-its-file.md)
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
-- [An open FIFO or directory that another node has removed shows old attributes](bugs/a-removed-fifo-shows-old-attributes.md)
 - [A repair on a full thin disk left a volume that nobody could mount](bugs/a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A ring was taken for idle, or not seen, and its read or append was lost](bugs/a-ring-was-not-seen.md)
 - [The close of a direct descriptor of io_uring confirmed nothing](bugs/a-rings-close-confirmed-nothing.md)
@@ -140,7 +139,6 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [An append went by the size from before another node's truncate](bugs/append-went-by-an-old-size.md)
 - [A caller from outside the node's container is refused what its groups allow](bugs/caller-from-outside-has-no-groups.md)
 - [A user could take a dead stand-in disk's port](bugs/disk-does-not-prove-itself.md)
-- [A call that had failed with its mount took effect afterwards](bugs/failed-call-of-a-dead-node-can-land-late.md)
 - [Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back](bugs/fill-waits-for-a-truncate-that-waits-for-it.md)
 - [A killed program's extension reached mappings and `splice` late](bugs/killed-extension-is-announced-late.md)
 - [A node that was killed along with its watchdog never ended](bugs/killed-node-waited-for-its-own-reply.md)
@@ -149,7 +147,6 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [On LIO, a fenced node's write landed after the fence](bugs/lio-preempts-without-waiting.md)
 - [A file's new owner was refused a change through an old descriptor](bugs/new-owner-cannot-set-an-acl.md)
 - [One mapped file that waited for a silent node stopped the saving of all stores](bugs/one-file-stopped-the-saving-of-stores.md)
-- [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bugs/one-path-had-two-inodes.md)
 - [A watch went deaf once the kernel had forgotten the directory above it](bugs/a-watch-went-deaf-when-its-parent-was-forgotten.md)
 - [The node's own `syncfs` made `umount` say `EBUSY`](bugs/own-syncfs-made-umount-fail.md)
 - [Pages stayed behind a busy one while their node was silent](bugs/pages-stay-behind-a-busy-one.md)
@@ -171,6 +168,11 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A burst of new files outran the reserve on a thin disk](bugs/a-burst-outruns-the-reserve.md)
 - [A check found no room to replay](bugs/a-check-found-no-room-to-replay.md)
 - [A check went by a mode without its ACL](bugs/a-check-went-by-a-mode-without-its-acl.md)
+- [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
+- [An open FIFO or directory that another node has removed shows old attributes](bugs/a-removed-fifo-shows-old-attributes.md)
+- [A call that had failed with its mount took effect afterwards](bugs/failed-call-of-a-dead-node-can-land-late.md)
+- [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bugs/one-path-had-two-inodes.md)
+- [A late lookup moved a directory back to its old name](bugs/a-late-lookup-moved-a-directory-back.md)
 - [A `chown` gave up telling another node while the disk stalled](bugs/a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bugs/a-closed-ring-hid-an-append.md)
 - [A mounted copy of the disk joined the original's nodes](bugs/a-copy-of-the-disk-joined-the-original.md)

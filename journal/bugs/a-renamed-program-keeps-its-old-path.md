@@ -8,11 +8,11 @@ Found by an independent tester. One node ran a program, and another renamed it. 
 
 ## Cause
 
-Presumably the link goes by the kernel's dentry, which nodes move only for a directory.
+The link goes by the kernel's dentry, which nodes move only for a directory.
 
 ## What was tried
 
-No fix was tried.
+No fix was built. [The only way to move a file's dentry](../decisions/what-fuse-forces-on-names.md) would narrow this, and could stall the whole mount.
 
 ## Test
 

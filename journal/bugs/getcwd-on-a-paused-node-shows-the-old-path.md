@@ -7,7 +7,7 @@
 It is what is left of [following moved directories](a-slow-node-follows-a-moved-directory-late.md). `..` is right in all of these.
 
 - A node that is paused, cut off or over half a second late has not heard of the move when the rename returns. `getcwd` and `/proc` show the old path until it has.
-- So they do until its own rename of a directory in the old parent has returned, if two such renames cross.
+- If two renames of directories cross, each node has 20 ms to follow and 20 ms to drop the dentries. One that is slower shows the old path until it has.
 - `getcwd` fails with `ENOENT` from a lookup of the old name until the dentry is back, and on a node that takes over 0.2 s to follow.
 - It fails until he enters again for whoever has entered by a second inode. A lookup gets one if the kernel cannot move the dentry twice running, or if its caller may not be traced.
 
@@ -19,6 +19,7 @@ It is what is left of [following moved directories](a-slow-node-follows-a-moved-
 
 Only the node can move or drop a dentry, and a paused one does not run. To wait for its fence changes nothing, since its kernel answers as before. Dropping takes the parent's lock (`fuse_reverse_inval_entry`),
 and moving tries that and the mount's lock for renames (`__d_unalias`), which a crossing rename holds until it is answered. One of the two must be answered first.
+Half of that was wrong: [a lookup drops a dentry without the lock](getcwd-below-a-moved-directory-shows-the-old-path.md), and the node now makes one.
 
 A lookup that says `ENOENT` of the old name always unhashes the dentry that it was sent for, wherever that is by then (`lookup_fast`, `d_invalidate`), and any other answer would be false.
 A directory has one hashed dentry at a path, and no call of ours moves a program from one inode to another.

@@ -19,13 +19,15 @@ the kernel is made to discard every other reply about that inode. No program is 
 An ordinary user's node can reach only open files in that way. The node gives up after 5 s, or when other replies have crossed its own 20 times.
 
 An independent tester found the same after `link` and `unlink` on one node, with a `linkat` of the open file. So an `unlink` does likewise if the file is open by that name.
-It does not for an `O_PATH` descriptor, or for a `link` that has only just found its source, since removing a tree of hard links would then wait at each.
-Nor does either call in the root of a mount without file handles, unless the caller has the file open. A second tester showed that the node's `stat` then waited 5 s for the call itself (`the_removal_of_an_open_link_in_the_root_does_not_wait_for_itself`).
+It does not for an `O_PATH` descriptor, since removing a tree of hard links would then wait at each. But a `linkat` looks its new name up before `vfs_link` reads the count.
+So an inode that the kernel has not forgotten after the `unlink` gets its count during that lookup, or after 0.1 s (`calls/recounts.rs`). That misses a `linkat` that overlaps the `unlink`,
+and a name that came during an `unlink` which the directory's owner made. A `link` by path that races the `unlink` of its source may rightly say `ENOENT`.
+Nothing is stored in the root of a mount without file handles, unless the caller has the file open. A second tester showed that the node's `stat` then waited 5 s for the call itself (`the_removal_of_an_open_link_in_the_root_does_not_wait_for_itself`).
 
 ## Test
 
 `a_file_whose_name_was_replaced_as_it_got_another_can_be_linked_to` and `an_open_file_whose_name_was_removed_as_it_got_another_can_be_linked_to`, in `tests/coherence/renaming.rs`. The simulator no longer excuses the refusal.
-`so_can_one_that_only_a_path_descriptor_holds` is expected to fail.
+`so_can_one_that_only_a_path_descriptor_holds` is for the later count.
 
 ## Cost
 

@@ -1,7 +1,5 @@
 # One path on one node had two inodes, so a semaphore never woke and a watch went deaf
 
-Open in sticky directories, and for a second user who changes the file's attributes or opens it with `O_PATH`, or whose call cannot be seen.
-
 ## How it showed
 
 Found by an independent tester of what programs see. Two users' jobs opened one path while the node that had written the file was paused, and used a `sem_t` in it. `sem_post` woke nobody.
@@ -16,19 +14,26 @@ But watches and futexes belong to the kernel's inode, and the node hears neither
 
 A placeholder stays, and is told the truth like an inode whose owner has changed (`inode_for`, in `fuse/src/calls/lookup.rs`).
 
+Where the kernel would judge a second user by the made-up owner without asking, his lookup waits for the true one (`is_judged_by_owner`). That is a `chmod` and the like, an `O_PATH` open,
+a call that the node cannot see, and in a sticky directory a removal, a rename or an `O_CREAT` without `O_EXCL`. The same rule now says who waits for a file's [new owner](new-owner-cannot-set-an-acl.md) beyond a second.
+
 ## What was tried
 
-It is still replaced where the kernel would judge by its made-up owner without asking: in a sticky directory, and for another user's `chmod` and the like while the lock is withheld. A call that the node cannot see
-may be one of those. To keep the inode there would [refuse the true owner](new-owner-cannot-set-an-acl.md). To have every such lookup wait would hold up the whole directory, which the kernel may have locked, behind one silent node.
+| Option | |
+|---|---|
+| Replace the placeholder in sticky directories and for such calls | The first fix. It left the bug there. |
+| Give no placeholder in a sticky directory, or none at all | Not built. A first lookup has its directory locked (`lookup_slow`), so one dead node's file would stop every create beside it until the recovery. |
+| Have every second user wait, with no look at his call | Not built. An exclusive create of a dead node's lock file would do the same. |
+| **Have only those wait whom the kernel would judge** | Chosen. Most would wait for the same lock next. And the placeholder's dentry is usually there, so they hold no lock (`lookup_fast`). |
 
 ## A bug that the fix brought
 
 Found by an independent tester of the fix. A stranger looked a withheld file up. Its owner then opened it with `O_PATH`, and his `chmod` of `/proc/self/fd/N` said `EPERM`.
-Such an `open` waits for no attributes, and the `chmod` looks up no name, so the kernel judged by the stranger's placeholder. Now that `open` counts as a change, and gets an inode of its own as it used to.
+Such an `open` waits for no attributes, and the `chmod` looks up no name, so the kernel judged by the stranger's placeholder. Now that `open` counts as a change, and waits.
 
 ## Test
 
-`exactness::one_inode`. `an_owner_may_change_…` is for the bug that the fix brought. `…_in_a_sticky_directory` and `a_second_user_who_opens_only_the_path_…` are for the rest.
+`exactness::one_inode`. `an_owner_may_change_…` is for the bug that the fix brought. `…_in_a_sticky_directory` and `a_second_user_who_opens_only_the_path_…` are for the second fix.
 
 ## Cost
 

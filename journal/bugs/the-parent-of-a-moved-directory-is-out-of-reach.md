@@ -6,7 +6,7 @@
 
 A call that walks `..` from a directory that another node has moved says `ESTALE`, and changes nothing, when the kernel cannot be made to follow:
 
-- Programs on its node keep the old parent locked for 30 s without a gap. Sixteen that made and removed files there did. A `rename` gives up after a second or so.
+- One call on its node keeps the old parent locked for 30 s. Many short ones [no longer do](getcwd-below-a-moved-directory-shows-the-old-path.md). A `rename` gives up after a second or so.
 - The directory is moved again during the second try of a `rename`, or [is removed](calls-went-by-a-removed-directorys-dentry.md) before it has been followed.
 - The mount is no longer at the path where the node put it, or an ordinary user's node may not search the new path or meets a mount on it.
 

@@ -71,7 +71,7 @@ That shows every call, request and reply, but not what a thread sleeps on, nor w
 | 74000988, 74115749 | A `splice` said `EIO` after 10 s. | The same, but it was a truncate that was answered, and the file then reached over the page. | [The same](fill-waits-for-a-truncate-that-waits-for-it.md), as 61107470 |
 | 74057926 | An asynchronous read found a file empty, on a node that had been fenced and recovered. | Traced. The node had been paused for 4.2 s, and had woken 4 µs before. The kernel went by its old size, and sent no request. The check excuses that for a mapping and a `splice`, but not for this read. | [Known, and open](pages-stay-behind-a-busy-one.md#what-was-tried) |
 | 74122266 | A `splice` seemed to find a file empty after a write. | Traced. The answer was right: another node had sent the truncate of an `open` with `O_TRUNC` 16 ms before, and died without answering it. The check guessed that this `open` had made the file (`infer_idents`), and so left its truncate out. But it had found the file by a lookup, and sent no `CREATE`. | The simulator's fault, like 61112256; not mended |
-| 74140067 | A `rename` said `ESTALE`. | Not traced. Another node was renaming a directory of the same name. | Open. `a_rename_among_directories_that_others_rename_does_not_say_estale` plays the seed, and is expected to fail. |
+| 74140067 | A `rename` said `ESTALE`. | Traced. A late reply moved a dentry back. | [Fixed](a-late-lookup-moved-a-directory-back.md) |
 | 74191238 | A `splice` said `EIO`. | Not traced; it looks like 74115749. | Open |
 | 74186361 | Undecided. | The search gave up. | [Known](the-search-gives-up-on-a-right-history.md) |
 | 72019195 | A store vanished after a `splice` had seen it. | Traced, as 74089142. | [Known, and open](stores-zeroed-a-synced-write.md) |

@@ -111,7 +111,8 @@ fn a_name_is_moved_by_another_node_while_a_caller_here_has_its_directory_locked(
     let node = farm.node(1);
     let (here, there) = (node.path("dir"), farm.path(0, "dir"));
     farm.shell("mkdir -p 1/dir/name; stat 1/dir/name");
-    node.set_failpoints("fuse.make.begin hold");
+    // If the node heard of the move, it would drop the dentry before the look can meet it.
+    node.set_failpoints("fuse.make.begin hold\nfs.moved.begin hold");
     let is_found = std::thread::scope(|scope| {
         scope.spawn(|| fs::create_dir(here.join("made")).unwrap());
         node.wait_for_failpoint("fuse.make.begin");
