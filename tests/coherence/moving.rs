@@ -163,7 +163,7 @@ fn no_old_path_shows_in_or_below_a_moved_directory_whose_old_parent_stays_locked
 fn expect_moves_beside(step: impl Fn(&Farm, usize) + Sync) {
     const JOBS: usize = 16;
     let farm = Farm::new(2);
-    farm.shell("cd 0; mkdir -p old/{0..4}/below new here there");
+    farm.shell("cd 0; mkdir -p old/{0..4}/below new here there; touch here/{0..15}");
     let dirs = [0, 1, 2, 3, 4].map(|dir| enter(&farm, &format!("old/{dir}/below")));
     let (steps, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
     let seen = thread::scope(|scope| {
@@ -208,7 +208,7 @@ fn a_directory_is_followed_while_jobs_keep_its_old_parent_locked_and_change_noth
 fn a_directory_is_followed_while_jobs_keep_renaming_between_other_directories() {
     expect_moves_beside(|farm, job| {
         let [here, there] = ["here", "there"].map(|dir| farm.path(1, format!("{dir}/{job}")));
-        File::create(&here).and_then(|_| fs::rename(&here, there)).unwrap();
+        fs::rename(&here, &there).and_then(|()| fs::rename(there, here)).unwrap();
     });
 }
 
