@@ -278,6 +278,24 @@ fn a_users_dead_mount_outlasts_a_failed_attempt_and_is_then_replaced() {
     );
 }
 
+/// `RLIMIT_NPROC` does not bind root. The job needs a notification, calls of the node's own, and looks at its thread.
+#[test]
+fn a_node_that_can_start_no_more_threads_goes_on_serving() {
+    with_remounts(
+        r#"start $mount own; chmod 777 own; kill $node; wait $node
+        mount="setpriv --reuid nobody --regid nogroup --clear-groups $mount"; install -d -o nobody other
+        start $mount other; start $mount own
+        user prlimit --pid $node --nproc=1
+        user timeout -s KILL 60 python3 -c 'import mmap, os
+fd = os.open("own/file", os.O_CREAT | os.O_RDWR); os.write(fd, b"old bytes")
+mapping, other = mmap.mmap(fd, 3), os.open("other/file", os.O_RDWR)
+mapping[:] = b"new"; assert os.pread(other, 3, 0) == b"new"
+os.pwrite(other, b"cut", 0); os.ftruncate(other, 3)
+assert (mapping[:], os.lseek(fd, 0, os.SEEK_END)) == (b"cut", 3)'
+        kill $node; wait $node"#,
+    );
+}
+
 /// Fails if a user's node uses its mount, after `setup`, while it saves stores. Each use could make `fusermount3 -u` fail.
 fn save_a_users_stores(setup: &str) {
     // The mapping goes through a second mount. `MNT_EXPIRE` unmounts the first if nobody has used it since the last try.

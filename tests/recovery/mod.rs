@@ -19,5 +19,6 @@ mod recoverer;
 mod remount;
 mod rolling;
 mod steps;
+mod threads;
 mod void_leases;
 mod walking;

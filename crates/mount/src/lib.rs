@@ -12,6 +12,7 @@ mod device;
 mod mountpoint;
 mod polling;
 mod session;
+mod threads;
 mod watchdog;
 
 pub use mountpoint::{Mount, MountTable, clear_dead, is_dead};

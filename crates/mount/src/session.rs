@@ -18,7 +18,6 @@ use allmend_fs::Fs;
 use allmend_fuse::protocol::abi::REQUEST_BYTES_MAX;
 use allmend_fuse::{Adapter, TURN, handshake};
 use bytes::Bytes;
-use tokio::task::spawn_blocking;
 
 use crate::Options;
 use crate::callers::procfs::{self, Procfs};
@@ -27,6 +26,7 @@ use crate::device::probe::probe;
 use crate::device::sync_relay::{SyncRelay, Unheard};
 use crate::mountpoint::Mountpoint;
 use crate::polling::{Polling, SHORT_WAIT};
+use crate::threads::{self, spawn_blocking};
 use crate::watchdog::Watchdog;
 
 /// How long a leave waits for pages to be dropped after `umount -f`. That looks at other file systems too.
@@ -59,6 +59,7 @@ impl Session {
     /// Mounts `fs` on `path`, in place of a dead mount if there is one. Calls wait until [`Session::serve`].
     pub async fn mount(fs: Rc<Fs>, path: &Path, options: &Options) -> io::Result<Self> {
         let procfs = Procfs::open(path)?;
+        threads::reserve()?;
         spawn_blocking(probe).await??;
         // On another thread, since emptying a dead mount's caches can outlast a lease.
         let (path, settings) = (path.to_owned(), options.clone());

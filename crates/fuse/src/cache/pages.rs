@@ -47,6 +47,9 @@ const PUNCH_MAX: Duration = Duration::from_secs(3);
 /// may be waiting for a silent node, or for a write-back that the caller's truncate holds up.
 pub const READING_AHEAD_MAX: Duration = Duration::from_secs(5);
 
+/// See [`Cache::drop_pages_in_turn`].
+pub(super) const DIRTY_DROPS_MAX: usize = 32;
+
 /// The state of one file's pages.
 #[derive(Default)]
 pub struct Pages {
@@ -377,6 +380,13 @@ impl Cache {
             let inodes: Vec<_> = file.inodes().into_iter().filter(|inode| has_some(inode)).collect();
             Box::pin(self.dropping(&inodes, &bytes, self.drop_around(file.pages(), &inodes, &bytes))).await;
         }
+    }
+
+    /// The same for all the pages of one file among very many. The drop of a dirty page keeps a thread for as long as the
+    /// disk is away, so only a few files that may have such pages are dropped at a time. The others wait for none.
+    pub async fn drop_pages_in_turn(&self, file: &File) {
+        let _turn = if file.is_mapped() { Some(self.turns_to_drop.acquire().await) } else { None };
+        self.drop_pages(file, WHOLE_FILE, |_| true).await;
     }
 
     /// Before a file's lock goes: waits for its truncators and pinners, writes back and drops its pages, and sees to it that the

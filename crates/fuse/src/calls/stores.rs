@@ -168,7 +168,7 @@ impl Adapter {
     async fn take_stores(&self, inode: &Rc<Inode>, are_sent: bool) {
         if !are_sent {
             // This needs no path to the mount, but every page must be read again.
-            self.cache.drop_pages(&inode.file, WHOLE_FILE, |_| true).await;
+            self.cache.drop_pages_in_turn(&inode.file).await;
         }
         self.cache.finish_write_backs(std::slice::from_ref(inode), &WHOLE_FILE).await;
     }

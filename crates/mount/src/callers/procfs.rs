@@ -17,6 +17,7 @@ use rustix::io::Errno;
 use rustix::process::{Pid, test_kill_process};
 
 use crate::mountpoint::{propagates, serves_others};
+use crate::threads::spawn_blocking;
 
 /// The inode number of the PID namespace that has every process (`PROC_PID_INIT_INO`).
 const FIRST_PID_NAMESPACE: u64 = 0xefff_fffc;
@@ -180,7 +181,7 @@ pub async fn look_at(thread: u32) -> Sight {
 /// The letter of a thread's state, and how many ticks it has had in its program and in the kernel.
 async fn state(thread: u32) -> Option<(u8, [u64; 2])> {
     // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may wait for us.
-    tokio::task::spawn_blocking(move || read_state(thread)).await.ok().flatten()
+    spawn_blocking(move || read_state(thread)).await.ok().flatten()
 }
 
 /// It allocates nothing.
@@ -202,7 +203,7 @@ pub async fn killed(thread: u32, may_be_gone: bool) {
         return std::future::pending().await;
     }
     let is_over = move || is_killed(thread) == Some(true) || may_be_gone && is_gone(thread);
-    while !tokio::task::spawn_blocking(is_over).await.unwrap_or(false) {
+    while !spawn_blocking(is_over).await.unwrap_or(false) {
         sleep(KILLED_POLL).await;
     }
 }

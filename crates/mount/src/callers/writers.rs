@@ -7,13 +7,13 @@ use allmend_env::timeout;
 use allmend_fuse::protocol::abi::TRANSFER_BYTES_MAX;
 use allmend_fuse::{Place, Write, WriteCall};
 use bytes::Bytes;
-use tokio::task::spawn_blocking;
 
 use crate::callers::dialects::FOREIGN;
 use crate::callers::procfs::{is_ring_worker, read};
 use crate::callers::submissions::{Operation, Submission, Submissions};
 use crate::callers::syscall::{Descriptors, Memory, is_worker, registers, stack, submissions};
 use crate::mountpoint::{Connection, MountTable};
+use crate::threads::spawn_blocking;
 
 /// So many of a program's descriptors are searched for one of a file.
 const DESCRIPTORS_MAX: usize = 1024;

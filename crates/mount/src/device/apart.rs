@@ -13,6 +13,9 @@ const STACK_BYTES: usize = 128 << 10;
 
 /// Runs `prepare` and then `work` on a new thread, and waits for that in a way that a kill ends.
 ///
+/// If no thread can be started, they run on this one. The node then lingers if it is killed along with its watchdog
+/// during that very call, which is better than not to make the call.
+///
 /// # Safety
 ///
 /// `work` must use no descriptor but `kept` and those that it opens, and must return none. To wake a task takes one.
@@ -22,7 +25,9 @@ pub unsafe fn apart<T: Send>(
     work: impl FnOnce() -> Option<T> + Send,
 ) -> Option<T> {
     let kept = kept.map_or(2, |file| file.as_raw_fd() as u32);
-    let run = move || {
+    let mut steps = Some((prepare, work));
+    let run = || {
+        let (prepare, work) = steps.take()?;
         prepare()?;
         // SAFETY: it closes only this thread's copies. Where the call is forbidden, the thread keeps them all.
         unsafe {
@@ -34,7 +39,11 @@ pub unsafe fn apart<T: Send>(
         }
         work()
     };
-    thread::scope(|scope| {
+    let outcome = thread::scope(|scope| {
         thread::Builder::new().stack_size(STACK_BYTES).spawn_scoped(scope, run).ok()?.join().ok()?
-    })
+    });
+    match steps {
+        Some((prepare, work)) => prepare().and_then(|()| work()),
+        None => outcome,
+    }
 }

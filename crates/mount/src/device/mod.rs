@@ -41,6 +41,7 @@ use crate::device::notifier::Notifier;
 use crate::device::own_calls::OwnCalls;
 use crate::device::timeouts::Timeouts;
 use crate::mountpoint::{Connection, Mountpoint};
+use crate::threads::spawn_blocking;
 use crate::watchdog::board::Board;
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
@@ -154,12 +155,12 @@ impl Kernel for Device {
     }
 
     fn may_wait_for_page(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = tokio::task::spawn_blocking(move || syscall::may_wait_for_page(thread));
+        let look = spawn_blocking(move || syscall::may_wait_for_page(thread));
         look.map(|may| may.unwrap_or(true)).boxed_local()
     }
 
     fn write_call(&self, write: Write, needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
-        let look = tokio::task::spawn_blocking(move || writers::write_call(&write, needs_place));
+        let look = spawn_blocking(move || writers::write_call(&write, needs_place));
         look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, whole: None, is_last: false }))
             .boxed_local()
     }
@@ -175,7 +176,7 @@ impl Kernel for Device {
         has_other_writers: bool,
     ) -> LocalBoxFuture<'static, bool> {
         let connection = self.connection;
-        let look = tokio::task::spawn_blocking(move || {
+        let look = spawn_blocking(move || {
             writers::uses_direct_descriptor(thread, connection, ino, has_other_writers)
         });
         // The look may wait for a `munmap` or an `execve` that waits for this request.
@@ -187,28 +188,27 @@ impl Kernel for Device {
     }
 
     fn keeps_descriptor(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
-        let look =
-            tokio::task::spawn_blocking(move || crate::callers::descriptors::keeps_descriptor(thread, ino));
+        let look = spawn_blocking(move || crate::callers::descriptors::keeps_descriptor(thread, ino));
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
     fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
-        let look = tokio::task::spawn_blocking(move || purposes::purpose(thread));
+        let look = spawn_blocking(move || purposes::purpose(thread));
         look.map(|purpose| purpose.unwrap_or(Purpose::Unknown)).boxed_local()
     }
 
     fn is_changing_owner(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = tokio::task::spawn_blocking(move || purposes::is_changing_owner(thread));
+        let look = spawn_blocking(move || purposes::is_changing_owner(thread));
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
     fn open_flags(&self, thread: u32) -> LocalBoxFuture<'static, Option<libc::c_int>> {
-        let look = tokio::task::spawn_blocking(move || purposes::open_flags(thread));
+        let look = spawn_blocking(move || purposes::open_flags(thread));
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
     fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = tokio::task::spawn_blocking(move || purposes::is_checking(thread));
+        let look = spawn_blocking(move || purposes::is_checking(thread));
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
@@ -220,9 +220,7 @@ impl Kernel for Device {
         may_repeat: bool,
     ) -> LocalBoxFuture<'static, Buffer> {
         let connection = self.connection;
-        let look = tokio::task::spawn_blocking(move || {
-            syscall::buffer_of(thread, connection, ino, bytes, may_repeat)
-        });
+        let look = spawn_blocking(move || syscall::buffer_of(thread, connection, ino, bytes, may_repeat));
         look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
     }
 
@@ -271,7 +269,7 @@ impl Kernel for Device {
     }
 
     fn is_reading_xattr(&self, thread: u32, name: &'static [u8]) -> LocalBoxFuture<'static, Option<bool>> {
-        let look = tokio::task::spawn_blocking(move || syscall::is_reading_xattr(thread, name));
+        let look = spawn_blocking(move || syscall::is_reading_xattr(thread, name));
         look.map(|is_reading| is_reading.ok().flatten()).boxed_local()
     }
 

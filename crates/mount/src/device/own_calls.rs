@@ -1,4 +1,4 @@
-//! Calls that the node makes on its own mount, each from a thread of its own. `calls/own.rs` answers them.
+//! Calls that the node makes on its own mount, from a [pool](crate::threads) of threads. `calls/own.rs` answers them.
 //!
 //! Root reaches an inode by a file handle, which takes none of the kernel's locks. Anybody else looks for it among the
 //! descriptors of the callers that are waiting. Failing that he looks it up in the root directory, under a name that is too
@@ -18,18 +18,17 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
-use std::thread;
 
 use allmend_fuse::protocol::abi::NodeId;
 use allmend_fuse::{OWN_NAME_BYTES, Rights};
 use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
 use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
-use tokio::sync::oneshot;
 
 use crate::device::apart::apart;
 use crate::mountpoint::spare::clone_mount;
 use crate::mountpoint::{Connection, MountTable};
+use crate::threads::{OWN_CALLS, spawn_blocking};
 
 /// `FILEID_INO64_GEN`.
 const HANDLE_TYPE: u32 = 0x81;
@@ -38,8 +37,6 @@ const HANDLE_TYPE: u32 = 0x81;
 const READ_BYTES_MAX: usize = 1 << 30;
 
 const CALLERS_MAX: usize = 8;
-
-const STACK_BYTES: usize = 128 << 10;
 
 pub struct OwnCalls {
     shared: Arc<Shared>,
@@ -114,7 +111,8 @@ impl OwnCalls {
             };
             Some(shared.call_apart(&*shared.reach(inode)?, stat).0)
         });
-        call.map(|(outer, inner)| inner.unwrap_or(outer))
+        // A thread of the pool may be in its next `statx` by now, so nothing must be concluded of it.
+        call.map(|(outer, inner)| inner.filter(|inner| *inner != outer).unwrap_or(0))
     }
 
     /// Starts to read `bytes` into no memory at all. The result is whether each read got as far as to notice that.
@@ -137,7 +135,7 @@ impl OwnCalls {
         let Some(spare) = self.spare.take() else { return };
         allmend_env::spawn(async move {
             let root = spare.await;
-            tokio::task::spawn_blocking(move || drop(root));
+            _ = spawn_blocking(move || drop(root)).await;
         });
     }
 
@@ -160,7 +158,7 @@ impl OwnCalls {
         &self,
         work: F,
     ) -> impl Future<Output = (u32, Option<T>)> + use<T, F> {
-        let (shared, (done, finished)) = (self.shared.clone(), oneshot::channel());
+        let shared = self.shared.clone();
         let call = move || {
             let thread = rustix::thread::gettid().as_raw_pid() as u32;
             shared.state().threads.insert(thread);
@@ -168,11 +166,9 @@ impl OwnCalls {
             let mut state = shared.state();
             state.threads.remove(&thread);
             state.reached.retain(|_, file| file.strong_count() > 0);
-            _ = done.send((thread, outcome));
+            (thread, outcome)
         };
-        // If no thread can be had, the call has failed.
-        _ = thread::Builder::new().name("own call".into()).stack_size(STACK_BYTES).spawn(call);
-        async { finished.await.unwrap_or_default() }
+        OWN_CALLS.run(call).map(Result::unwrap_or_default)
     }
 }
 
