@@ -157,11 +157,7 @@ impl Fs {
     /// node has done becomes durable too, but a write that the disk refuses is reported only through its own file.
     pub async fn fsync_directory(&self, dir: FileId) -> Result<()> {
         self.call_for_changes(dir).await?;
-        match self.sync().await {
-            // This fails in turn if the error was the journal's, or a fence.
-            Err(Error::Disk(_)) => self.commit_all().await,
-            synced => synced,
-        }
+        self.sync_despite_losses().await
     }
 
     /// Makes any other node that has changed `file` commit the change. Looking at the file is enough, since
