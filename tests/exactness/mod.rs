@@ -22,6 +22,7 @@ mod rights;
 mod rings;
 mod saving;
 mod sizes;
+mod sqlite;
 mod strays;
 mod syncing;
 mod unasked;

@@ -194,38 +194,6 @@ fn stores_under_a_lock_are_durable_once_an_flock_has_weakened_it() {
     );
 }
 
-/// Commits a row on node 0 once the file `go` is there. Node 1 is asked for the rows before that, and afterwards.
-const COMMITTER: &str = r#"
-import os, sqlite3, time
-db, other = (sqlite3.connect(f"mnt/{node}/db", isolation_level=None) for node in (0, 1))
-db.executescript("pragma journal_mode=wal; create table frames(name)")
-count = lambda: other.execute("select count(*) from frames").fetchone()[0]
-try:
-    count()
-except sqlite3.OperationalError:
-    print("refused")
-db.executescript("pragma synchronous=extra; begin immediate; insert into frames values(1)")
-print("begun", flush=True)
-while not os.path.exists("go"):
-    time.sleep(0.01)
-db.execute("commit")
-print("rows:", count(), flush=True)
-os._exit(0)
-"#;
-
-#[test]
-fn sqlite_in_wal_mode_confirms_no_commit_that_dies_with_its_node() {
-    let farm = Farm::new(2);
-    let mut python = Command::new("python3");
-    python.args(["-c", COMMITTER]).current_dir(farm.dir());
-    let job = farm.start(python);
-    wait_until("the transaction has begun", || job.log().contains("begun"));
-    farm.node(0).set_failpoints("fuse.write_mapped.before_write kill");
-    fs::write(farm.dir().join("go"), "").unwrap();
-    wait_until("the job has ended", || job.exit_status().is_some());
-    assert_eq!(job.log(), "refused\nbegun\nrows: 1\n");
-}
-
 #[test]
 fn stores_under_a_lock_are_durable_though_their_mapping_went_before_the_unlock() {
     let farm = Farm::new(2);

@@ -9,15 +9,13 @@
 //! that is alone with a file keeps the turn cached and finds no pins: it sends nothing at all.
 //!
 //! The turn is held only while asking, never while waiting for a lock and never with another cluster lock.
-//!
-//! One lock is shared only within a node: that by which SQLite says that it uses the index of a write-ahead log. The
-//! index is shared memory, which SQLite never syncs and rebuilds only if nobody uses it. So it must not outlive a node.
 
 mod intervals;
 mod line;
 mod quota;
 mod table;
 mod waits;
+mod wal_index;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -38,10 +36,6 @@ use self::table::{Origin, Table, Ticket};
 use crate::peers::OBSTACLE;
 use crate::{Error, Fs, Handle, Lock, Result, interrupt};
 
-/// What SQLite locks in the index of a write-ahead log for as long as it uses that, and how the index's name ends.
-const WAL_INDEX_IN_USE: Range<u64> = 128..129;
-const WAL_INDEX_SUFFIX: &[u8] = b"-shm";
-
 /// The files on which this node holds locks.
 #[derive(Default)]
 pub(crate) struct Advisory {
@@ -56,6 +50,7 @@ pub(crate) struct Advisory {
 /// One file on which this node holds locks.
 struct Locked {
     table: Table,
+    /// See [`wal_index`].
     is_wal_index: bool,
     /// The pin on the file's turn, which tells other nodes to ask this one.
     _turn: Pin,
@@ -118,9 +113,8 @@ impl Advisory {
     fn obstacle(&self, file: FileId, wanted: &Claim, origin: Origin) -> Option<Claim> {
         let files = self.files.borrow();
         let Locked { table, is_wal_index, .. } = files.get(&file)?;
-        if *is_wal_index && origin == Origin::Elsewhere && wanted.bytes == WAL_INDEX_IN_USE {
-            let exclusive = |claim: &Claim| Claim { mode: Mode::Exclusive, ..claim.clone() };
-            return table.obstacle(&exclusive(wanted), origin).map(exclusive);
+        if *is_wal_index && origin == Origin::Elsewhere && wanted.bytes == wal_index::IN_USE {
+            return table.obstacle(&wanted.exclusive(), origin).map(Claim::exclusive);
         }
         table.obstacle(wanted, origin).cloned()
     }
@@ -172,11 +166,9 @@ impl Fs {
                 Err(obstacle) => return Ok(Some(obstacle)),
             };
             interrupt::check()?;
-            let path = || self.kernel_cache()?.path(file);
-            let is_wal_index =
-                claim.bytes == WAL_INDEX_IN_USE && path().is_some_and(|it| it.ends_with(WAL_INDEX_SUFFIX));
-            let new = || Locked { table: Table::default(), is_wal_index, _turn: turn.pin() };
-            self.advisory.files.borrow_mut().entry(file).or_insert_with(new);
+            let new = || Locked { table: Table::default(), is_wal_index: false, _turn: turn.pin() };
+            self.advisory.files.borrow_mut().entry(file).or_insert_with(new).is_wal_index |=
+                self.marks_wal_index(file, claim);
         }
         let locking = handle.locking.get_or_init(|| Locking {
             fs: self.this.clone(),
@@ -213,13 +205,16 @@ impl Fs {
             return Ok(Err(obstacle));
         }
         let turn = self.take_lock(Lock::Advisory(file.block()).key(), Mode::Exclusive).await?;
+        let asked = self.toward_other_nodes(file, claim);
         let ask = async |node| {
             let answer: Option<Option<Claim>> =
-                self.unless_unrecoverable(node, self.ask(node, OBSTACLE, &(file, claim))).await?;
+                self.unless_unrecoverable(node, self.ask(node, OBSTACLE, &(file, &asked))).await?;
             if answer.is_none() {
                 reached("a node's advisory locks ended with it");
             }
-            Ok(answer.flatten().map(|held| Obstacle(Claim { pid: 0, ..held }, Some(node))))
+            Ok(answer
+                .flatten()
+                .map(|held| Obstacle(Claim { pid: 0, ..self.toward_other_nodes(file, &held) }, Some(node))))
         };
         let elsewhere = join_all(self.locks.pinners(&turn).await?.into_iter().map(ask)).await;
         let elsewhere = elsewhere.into_iter().collect::<Result<Vec<_>>>()?;

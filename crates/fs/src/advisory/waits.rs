@@ -73,6 +73,7 @@ impl Fs {
         claim: &Claim,
         since: Instant,
     ) -> Option<oneshot::Sender<()>> {
+        let claim = &self.toward_other_nodes(file, claim);
         if self.cluster.protocol_with(node).is_some_and(|version| version < Protocols::LINES) {
             self.ask::<()>(node, OBSTACLE_GONE, &(file, claim)).await;
             return None;

@@ -61,6 +61,23 @@ fn a_lock_is_in_the_way_on_other_nodes_until_its_handle_goes() {
     });
 }
 
+/// SQLite takes an index that it finds read-locked for up to date, so `F_GETLK` must show a write lock.
+#[test]
+fn the_lock_that_marks_a_wal_index_as_in_use_is_shared_only_within_a_node_even_if_its_path_is_unknown() {
+    on_volume(256 * MIB, async |rig| {
+        let (one, other, file) = two_nodes(rig).await;
+        let in_use = |owner| range(owner, Mode::Shared, 128..129);
+        let handles = (hold(&one, file, flock(1, Mode::Shared)).await, hold(&one, file, in_use(1)).await);
+        assert_eq!(obstacle(&one, file, in_use(2)).await, None);
+        assert_eq!(obstacle(&other, file, in_use(2)).await.map(|held| held.mode), Some(Mode::Exclusive));
+        let mut waiter = std::pin::pin!(hold(&other, file, in_use(2)));
+        assert!(timeout(1000 * MILLISECOND, &mut waiter).await.is_err());
+        one.run(async move |_| drop(handles)).await;
+        let handle = waiter.await;
+        other.run(async move |_| drop(handle)).await;
+    });
+}
+
 #[test]
 fn a_node_that_is_alone_with_a_file_sends_nothing_to_lock_it() {
     on_volume(256 * MIB, async |rig| {
