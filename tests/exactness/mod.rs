@@ -7,6 +7,7 @@
 mod access;
 mod appends;
 mod attributes;
+mod busy;
 mod closing;
 mod copies;
 mod crashes;

@@ -156,9 +156,20 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
-    /// The same for one inode, without the kernel's flusher. It drops no page, and does nothing if that cannot be reached.
-    fn send_dirty_pages_of(&self, _inode: NodeId) -> LocalBoxFuture<'static, ()> {
-        Box::pin(async {})
+    /// The same for `bytes` of one inode, without the kernel's flusher. It drops no page. Unless it `waits` for the write-backs,
+    /// which keeps a thread for as long, the kernel may pass over some (`WB_SYNC_NONE`).
+    fn send_dirty_pages_of(
+        &self,
+        _inode: NodeId,
+        _bytes: Range<u64>,
+        _waits: bool,
+    ) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
+    /// The kernel holds back no write-back and no read-ahead while fewer than this many are unanswered.
+    fn background_max(&self) -> u64 {
+        u16::MAX.into()
     }
 
     /// Names a caller that has a file open or mapped, and is about to wait for such calls.

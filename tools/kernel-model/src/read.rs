@@ -38,6 +38,16 @@ impl Process {
         self.read(&file, bytes.start, bytes.end.saturating_sub(bytes.start)).await
     }
 
+    /// `open_by_handle_at`, and a `sync_file_range` of `bytes`.
+    pub async fn write_back_by_handle(&self, nodeid: u64, bytes: Range<u64>, waits: bool) -> Result<()> {
+        let file = self.open_existing(self.find_by_handle(nodeid).await?, libc::O_RDONLY).await?;
+        match waits {
+            true => self.kernel.write_and_wait(&file.0.inode, touched_by(bytes)).await,
+            false => self.kernel.start_writeback(&file.0.inode, touched_by(bytes)).await,
+        }
+        Ok(())
+    }
+
     /// A read through `io_uring` or AIO. `fuse_direct_IO` sends nothing for one that starts past `i_size`.
     pub async fn read_async(&self, file: &File, offset: u64, length: u64) -> Result<Vec<u8>> {
         if !file.is_direct() || !self.kernel.since(Release(6, 18)) {

@@ -173,6 +173,11 @@ impl Fs {
     /// Makes every transaction so far durable. Fails on a node that has stopped, whose buffers never will be.
     pub async fn commit_all(&self) -> Result<()> {
         self.journal.durable(self.journal.last()).await?;
+        self.expect_not_stopped()
+    }
+
+    /// Fails on a node that has stopped or has met its fence, and so makes nothing durable any more.
+    pub fn expect_not_stopped(&self) -> Result<()> {
         self.expect_unfenced()?;
         self.cluster.why_stopped().map_or(Ok(()), |_| Err(Error::Stopped))
     }

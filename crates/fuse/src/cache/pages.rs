@@ -11,23 +11,24 @@
 //! Dropping a page waits for its lock, which an unanswered request may hold; and that request may be waiting for
 //! us. But a page that is locked for a `READ` holds nothing yet. So pages can be dropped *around* those requests.
 
+mod write_backs;
+
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, sleep, sleep_until, timeout};
+use allmend_env::{Instant, failpoint, now, sleep_until, timeout};
 use allmend_fs::{Mode, Recall};
 use futures::FutureExt;
 use futures::future::join_all;
 use rustix::io::Errno;
 use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use super::attributes::RETRY;
+pub(super) use self::write_backs::WriteBacks;
 use super::inodes::{File, Inode};
 use super::pinners::Pinners;
-use super::receipts::WAIT_MAX;
 use super::{Cache, count};
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
@@ -72,6 +73,10 @@ pub struct Pages {
     write_backs: Cell<u32>,
     /// When the first of those arrived, or the last one was done.
     last_progress: Cell<Instant>,
+    /// Whether a drop has ended, since the lock last went, without proof that its pages were written back.
+    is_drop_unproven: Cell<bool>,
+    /// The bytes that have not been filled since the lock went after such a drop. See [`Pages::is_overdue`].
+    given_up: RefCell<Vec<Range<u64>>>,
     change: Notify,
     arrival: Notify,
 }
@@ -137,6 +142,7 @@ impl Fill<'_> {
     /// Records the pages. This must be done in the turn in which the file system has let go of the lock.
     pub fn finish(self) {
         self.inode.filled.add(&self.locked.bytes);
+        self.inode.file.pages().expect_write_backs(&self.locked.bytes);
         self.inode.file.pages().last_fill.set(Some(now()));
     }
 }
@@ -430,7 +436,10 @@ impl Cache {
                 break;
             }
         }
-        file.pages.get().inspect(|pages| pages.enter(Phase::Open));
+        if let Some(pages) = file.pages.get() {
+            pages.give_up_unproven_write_backs();
+            pages.enter(Phase::Open);
+        }
         file.inodes().iter().filter(|_| recall.keep.is_none()).for_each(|inode| inode.size.falls_behind());
     }
 
@@ -453,7 +462,9 @@ impl Cache {
         inodes.iter().for_each(|inode| inode.file.pages().were_dropped.set(true));
         let fills: Vec<_> = inodes.iter().map(|inode| inode.filled.fills.get()).collect();
         drop.await;
-        self.finish_write_backs(inodes, bytes).await;
+        if self.finish_write_backs(inodes, bytes).await.is_err() {
+            inodes.iter().for_each(|inode| inode.file.pages().is_drop_unproven.set(true));
+        }
         for (inode, fills) in inodes.iter().zip(fills) {
             let (start, end) = inode.filled.bytes.get();
             if inode.filled.fills.get() == fills && bytes.start <= start && end <= bytes.end {
@@ -481,32 +492,6 @@ impl Cache {
                 biased;
                 () = pass => return,
                 () = arrival => {}
-            }
-        }
-    }
-
-    /// Before Linux 6.16 the kernel writes back a copy of a page, and a drop does not wait for that. The copy may not
-    /// even have been sent (`fuse_set_nowrite`): it waits behind a truncate, or until a syncing thread has run.
-    pub async fn finish_write_backs(&self, inodes: &[Rc<Inode>], bytes: &Range<u64>) {
-        for inode in inodes.iter().filter(|inode| inode.file.is_mapped()) {
-            let (start, end) = inode.filled.bytes.get();
-            let (pages, mut patience) = (inode.file.pages(), 8 * RETRY);
-            loop {
-                self.hear_backlog().await;
-                pages.until(|| pages.write_backs.get() == 0).await;
-                if self.features.drops_after_write_back || !self.is_in_use(inode) {
-                    break;
-                }
-                // While there is one, this call waits for the inode's lock, which may not come before we are done.
-                let outlast =
-                    self.kernel.outlast_write_backs(inode.id, start.max(bytes.start)..end.min(bytes.end));
-                match timeout(patience, outlast).await {
-                    Ok(true) => break,
-                    Err(_) if self.size_of(inode).await.is_some() => patience = WAIT_MAX.min(2 * patience),
-                    // The node cannot reach its mount, so it can only leave the kernel some time.
-                    _ if patience >= PATIENCE => break,
-                    _ => sleep(std::mem::replace(&mut patience, PATIENCE).max(PATIENCE)).await,
-                }
             }
         }
     }

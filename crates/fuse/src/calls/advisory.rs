@@ -95,15 +95,14 @@ impl Adapter {
             libc::F_RDLCK => Mode::Shared,
             libc::F_WRLCK => Mode::Exclusive,
             libc::F_UNLCK if opcode != Opcode::Getlk => {
-                if is_held {
-                    self.save_before_unlock(&open, thread).await?;
-                }
+                let saved = if is_held { self.save_before_unlock(&open, thread).await } else { Ok(()) };
                 // By now another process may be this owner.
-                if self.interrupts.is_abandoned(request) {
+                if saved == Err(Errno::INTR) || self.interrupts.is_abandoned(request) {
                     return Err(Errno::INTR);
                 }
+                // The lock ends even if the stores are not saved, since few programs would ask again.
                 self.fs.unlock(&open.handle, locker, bytes).map_err(errno)?;
-                return Ok(Reply::Empty);
+                return saved.map(|()| Reply::Empty);
             }
             _ => return Err(Errno::INVAL),
         };

@@ -31,7 +31,8 @@ impl Adapter {
             // No handle has this number, so its release closes nothing.
             Opcode::Opendir => Ok(Reply::small(OpenOut { flags: opened::KEEP_CACHE, ..Default::default() })),
             Opcode::Open => {
-                let flags = opened::KEEP_CACHE | opened::DIRECT_IO;
+                // Its close would wait for the file's write-backs, and on older kernels for its lock (`fuse_flush`).
+                let flags = opened::KEEP_CACHE | opened::DIRECT_IO | opened::NO_FLUSH;
                 Ok(Reply::small(OpenOut { flags, ..Default::default() }))
             }
             Opcode::Read | Opcode::Flush => Ok(Reply::Empty),

@@ -16,9 +16,10 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
+use tokio::sync::Semaphore;
 
-use super::Adapter;
 use super::handles::OpenFile;
+use super::{Adapter, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::WHOLE_FILE;
 use crate::protocol::abi::NodeId;
@@ -28,6 +29,9 @@ const PAUSE: Duration = Duration::from_millis(300);
 
 /// How long a `syncfs` is given, before it is suspected of waiting for a file that is held up.
 const PATIENCE: Duration = Duration::from_millis(100);
+
+/// How many files are asked for their pages at a time, while the flusher is held up. Each takes threads.
+const SENDERS_MAX: usize = 8;
 
 /// An inode whose stores are on their way to the disk.
 struct Save {
@@ -73,6 +77,7 @@ impl Adapter {
     pub async fn keep_saving_stores(&self) -> ! {
         let under_way = &RefCell::new(FxHashMap::<NodeId, Save>::default());
         let is_due = |inode: &Inode| !under_way.borrow().contains_key(&inode.id);
+        let senders = &Semaphore::new(SENDERS_MAX);
         let (mut saves, mut sending) = (FuturesUnordered::new(), None);
         loop {
             beside(&mut saves, sleep(PAUSE)).await;
@@ -91,9 +96,11 @@ impl Adapter {
                 under_way.borrow_mut().insert(inode.id, save);
                 saves.push(async move {
                     if are_sent.is_none() {
-                        self.cache.kernel.send_dirty_pages_of(inode.id).await;
+                        let _turn = senders.acquire().await;
+                        self.cache.kernel.send_dirty_pages_of(inode.id, WHOLE_FILE, false).await;
                     }
-                    self.take_stores(&inode, are_sent.unwrap_or(true)).await;
+                    // Nothing is confirmed here, and the next round makes up for what this one misses.
+                    _ = self.take_stores(&inode, are_sent.unwrap_or(true)).await;
                     // A failure stays to be reported through the descriptor.
                     _ = self.fs.flush(&open.handle).await;
                     under_way.borrow_mut().remove(&inode.id);
@@ -107,28 +114,32 @@ impl Adapter {
     /// pile up behind it.
     async fn send_unless_held_up(&self, sending: &mut Option<LocalBoxFuture<'static, bool>>) -> Option<bool> {
         sending.take_if(|earlier| earlier.now_or_never().is_some());
-        let stands_still =
-            |inode: &Inode| inode.file.pages().waiting_since().is_some_and(|it| it.elapsed() >= PAUSE);
         let send = sending.get_or_insert_with(|| self.cache.kernel.send_dirty_pages());
         loop {
             if let Ok(are_sent) = timeout(PATIENCE, &mut *send).await {
                 *sending = None;
                 return Some(are_sent);
-            } else if self.mappers_with_pages().iter().any(|(inode, _)| stands_still(inode)) {
+            } else if self.may_flusher_be_held_up() {
                 return None;
             }
         }
     }
 
+    fn may_flusher_be_held_up(&self) -> bool {
+        let stands_still = |file: &File| file.pages().waiting_since().is_some_and(|it| it.elapsed() >= PAUSE);
+        self.mappers_with_pages().iter().any(|(inode, _)| stands_still(&inode.file))
+    }
+
     /// Makes all that programs have done on this node durable, for a `sync` that has come by the relay.
     pub async fn sync_all(&self) {
-        self.collect_stores().await;
-        // A failure stays to be reported through the descriptors.
+        // A `sync` cannot fail. A failure stays to be reported through the descriptors.
+        _ = self.collect_stores().await;
         _ = self.fs.sync().await;
     }
 
     /// Makes the stores to a file durable, before `thread` gives up a lock on it. The next holder would go on without them
-    /// if this node died. It fails only if that thread is killed, and can be dropped at any time.
+    /// if this node died. It fails if that thread is killed, if the node has stopped, or if the stores cannot be had from
+    /// the kernel. It can be dropped at any time.
     pub(super) async fn save_before_unlock(&self, open: &Rc<OpenFile>, thread: u32) -> Result<(), Errno> {
         let file = open.file().clone();
         // What a drop or a `munmap` has written back may not be durable yet.
@@ -137,15 +148,13 @@ impl Adapter {
         }
         let this = self.cache.follower.get().and_then(|this| this.upgrade()).expect("it is in use");
         let open = open.clone();
-        // Failures stay to be reported through the descriptors. They must not keep the lock from ending.
+        // Writes that the disk refuses stay to be reported through their descriptors.
         let save = spawn(async move {
             // The stores may refer to what has been written to other files, as an index does to its log.
             _ = this.fs.sync().await;
-            let are_sent = !file.has_pages() || this.cache.kernel.send_dirty_pages().await;
-            for inode in file.inodes().iter().filter(|inode| !inode.filled.is_empty()) {
-                this.take_stores(inode, are_sent).await;
-            }
+            let collected = this.collect_stores_of(&file, thread).await;
             _ = this.fs.flush(&open.handle).await;
+            collected.and(this.fs.expect_not_stopped().map_err(errno))
         });
         let killed = async {
             sleep(PATIENCE).await;
@@ -153,37 +162,68 @@ impl Adapter {
         };
         tokio::select! {
             biased;
-            () = save => Ok(()),
+            saved = save => saved,
             () = killed => Err(Errno::INTR),
         }
     }
 
     /// Returns once every store so far has reached the file system.
-    pub(super) async fn collect_stores(&self) {
+    pub(super) async fn collect_stores(&self) -> Result<(), Errno> {
         let are_sent = !self.may_have_dirty_pages() || self.cache.kernel.send_dirty_pages().await;
-        join_all(self.mappers_with_pages().iter().map(|(inode, _)| self.take_stores(inode, are_sent))).await;
+        let mappers = self.mappers_with_pages();
+        join_all(mappers.iter().map(|(inode, _)| self.take_stores(inode, are_sent)))
+            .await
+            .into_iter()
+            .collect()
     }
 
     /// The same for one inode, whose dirty pages the kernel may have been made to send.
-    async fn take_stores(&self, inode: &Rc<Inode>, are_sent: bool) {
+    async fn take_stores(&self, inode: &Rc<Inode>, are_sent: bool) -> Result<(), Errno> {
         if !are_sent {
             // This needs no path to the mount, but every page must be read again.
             self.cache.drop_pages_in_turn(&inode.file).await;
         }
-        self.cache.finish_write_backs(std::slice::from_ref(inode), &WHOLE_FILE).await;
+        self.cache.finish_write_backs(std::slice::from_ref(inode), &WHOLE_FILE).await
     }
 
-    /// Has the stores to `file` written back, if that can be done without dropping a page, which a read may have pinned.
-    pub(super) async fn try_to_collect_stores_of(&self, file: &File) {
-        if file.has_pages() && self.send_unless_held_up(&mut None).await == Some(true) {
-            self.cache.finish_write_backs(&file.inodes(), &WHOLE_FILE).await;
+    /// The same for one file, on behalf of `thread`. It waits for no other file.
+    pub(super) async fn collect_stores_of(&self, file: &File, thread: u32) -> Result<(), Errno> {
+        let (kernel, mut inodes) = (&self.cache.kernel, file.inodes());
+        inodes.retain(|inode| !inode.filled.is_empty());
+        if inodes.is_empty() || !file.is_mapped() {
+            return Ok(());
         }
+        kernel.note_waiter(thread);
+        // Each way can be blocked where the other is not: the flusher by another file, and an ordinary user's way to an
+        // inode by a call in the root directory. The flusher goes first, since watches do not see it, unless calls
+        // would pile up behind it.
+        let is_held_up = self.may_flusher_be_held_up();
+        let by_flusher = async {
+            if is_held_up {
+                sleep(10 * PATIENCE).await;
+            }
+            kernel.send_dirty_pages().await
+        };
+        let by_inode = async {
+            if !is_held_up {
+                sleep(PATIENCE).await;
+            }
+            let send = |inode: &Rc<Inode>| kernel.send_dirty_pages_of(inode.id, WHOLE_FILE, true);
+            !join_all(inodes.iter().map(send)).await.contains(&false)
+        };
+        let are_sent = tokio::select! {
+            biased;
+            true = by_flusher => true,
+            true = by_inode => true,
+            else => false,
+        };
+        join_all(inodes.iter().map(|inode| self.take_stores(inode, are_sent))).await.into_iter().collect()
     }
 
     /// Waits for the write-backs that the kernel has queued. A `syncfs` does not.
-    pub(super) async fn await_stores(&self) {
+    pub(super) async fn await_stores(&self) -> Result<(), Errno> {
         let inodes: Vec<_> = self.mappers_with_pages().into_iter().map(|(inode, _)| inode).collect();
-        self.cache.finish_write_backs(&inodes, &WHOLE_FILE).await;
+        self.cache.finish_write_backs(&inodes, &WHOLE_FILE).await
     }
 
     fn mappers_with_pages(&self) -> Vec<(Rc<Inode>, Rc<OpenFile>)> {

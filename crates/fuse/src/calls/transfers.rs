@@ -154,11 +154,8 @@ impl Adapter {
         let written = Ok(Reply::small(SizeOut { size, ..Default::default() }));
         if flags & abi::WRITE_CACHE != 0 {
             self.pins.written_back(file);
-            return file
-                .pages()
-                .write_back(self.write_mapped(inode, &open, offset, &data))
-                .await
-                .and(written);
+            let write_back = file.pages().write_back(self.write_mapped(inode, &open, offset, &data));
+            return self.cache.write_backs.count(write_back).await.and(written);
         }
 
         let is_inside = inode.size.has_long_passed(offset, open.opened_at.get());
@@ -303,7 +300,11 @@ impl Adapter {
         inode.file.pages().were_written.set(true);
         let at =
             if planted(Bug::PageUndoesTruncate) { WriteAt::Offset(offset) } else { WriteAt::Within(offset) };
-        if let Err(error) = self.fs.write(&open.handle, at, data).await {
+        let written = match inode.file.pages().is_overdue(&(offset..offset + data.len() as u64)) {
+            true => Err(Error::WritesLost),
+            false => self.fs.write(&open.handle, at, data).await,
+        };
+        if let Err(error) = written {
             // The kernel is not told. It would report the error to one caller only, and in place of sending that
             // caller's `FLUSH`, which ends its `fcntl` locks.
             self.fs.record_lost_stores(&open.handle, &error).await.map_err(errno)?;

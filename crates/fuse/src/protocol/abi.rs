@@ -74,6 +74,8 @@ pub mod feature {
 pub mod opened {
     pub const DIRECT_IO: u32 = 1 << 0;
     pub const KEEP_CACHE: u32 = 1 << 1;
+    /// From Linux 5.16. Older kernels ignore it.
+    pub const NO_FLUSH: u32 = 1 << 5;
 }
 
 /// Which fields of a [`SetattrIn`] count.

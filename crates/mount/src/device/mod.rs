@@ -17,7 +17,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::path::PathBuf;
 use std::rc::Rc;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use allmend_fuse::protocol::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use allmend_fuse::protocol::notification::Notification;
@@ -252,8 +252,22 @@ impl Kernel for Device {
         self.own_calls.syncfs().boxed_local()
     }
 
-    fn send_dirty_pages_of(&self, inode: NodeId) -> LocalBoxFuture<'static, ()> {
-        self.own_calls.write_back(inode).boxed_local()
+    fn send_dirty_pages_of(
+        &self,
+        inode: NodeId,
+        bytes: Range<u64>,
+        waits: bool,
+    ) -> LocalBoxFuture<'static, bool> {
+        self.own_calls.write_back(inode, bytes, waits).boxed_local()
+    }
+
+    fn background_max(&self) -> u64 {
+        /// Only `CAP_SYS_ADMIN` on the host is exempt (`process_init_limits`), and too low a figure does no harm.
+        static FOR_USERS: LazyLock<Option<u16>> = LazyLock::new(|| {
+            std::fs::read_to_string("/sys/module/fuse/parameters/max_user_bgreq").ok()?.trim().parse().ok()
+        });
+        // That is what a machine with 1 GiB gets (`sanitize_global_limit`).
+        FOR_USERS.unwrap_or(300).into()
     }
 
     fn note_waiter(&self, thread: u32) {

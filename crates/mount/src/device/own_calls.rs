@@ -61,6 +61,8 @@ struct State {
     callers: VecDeque<u32>,
     /// The inodes that calls under way have reached. Another lookup would make the kernel discard the reply to those.
     reached: HashMap<u64, Weak<OwnedFd>>,
+    /// The root of the spare mount, which leads to the file system even after `umount -l`.
+    spare: Weak<OwnedFd>,
 }
 
 impl OwnCalls {
@@ -117,15 +119,14 @@ impl OwnCalls {
 
     /// Starts to read `bytes` into no memory at all. The result is whether each read got as far as to notice that.
     pub fn read_nothing(&self, inode: NodeId, bytes: Range<u64>) -> impl Future<Output = bool> + use<> {
-        let call = self.spawn(move |shared| {
-            shared.call_apart(&*shared.reach(inode)?, |file| read_nothing(file, bytes)).1
-        });
-        async { call.await.1.is_some() }
+        self.call_on(inode, |file| read_nothing(file, bytes))
     }
 
     /// Makes the spare mount, unless that has been tried since the last [`OwnCalls::drop_spare`].
     pub fn make_spare(&self) -> impl Future<Output = ()> + use<> {
-        let clone = |shared: &Shared| clone_mount(&shared.root()?).map(Arc::new);
+        let clone = |shared: &Shared| {
+            clone_mount(&shared.root()?).map(Arc::new).inspect(|it| shared.state().spare = Arc::downgrade(it))
+        };
         let make = || self.spawn(clone).map(|(_, root)| root).boxed_local().shared();
         self.spare.borrow_mut().get_or_insert_with(make).clone().map(drop)
     }
@@ -150,8 +151,23 @@ impl OwnCalls {
     }
 
     /// Starts a `sync_file_range`, which sends an inode's dirty pages from the calling thread.
-    pub fn write_back(&self, inode: NodeId) -> impl Future<Output = ()> + use<> {
-        self.spawn(move |shared| shared.call_apart(&*shared.reach(inode)?, write_back).1).map(drop)
+    pub fn write_back(
+        &self,
+        inode: NodeId,
+        bytes: Range<u64>,
+        waits: bool,
+    ) -> impl Future<Output = bool> + use<> {
+        self.call_on(inode, move |file| write_back(file, bytes, waits))
+    }
+
+    /// Starts a `call` that may wait for long. The result is whether it was made, and has succeeded.
+    fn call_on<F: FnOnce(&OwnedFd) -> Option<()> + Send + 'static>(
+        &self,
+        inode: NodeId,
+        call: F,
+    ) -> impl Future<Output = bool> + use<F> {
+        self.spawn(move |shared| shared.call_apart(&*shared.reach(inode)?, call).1)
+            .map(|(_, it)| it.is_some())
     }
 
     fn spawn<T: Send + 'static, F: FnOnce(&Shared) -> Option<T> + Send + 'static>(
@@ -202,7 +218,10 @@ impl Shared {
     fn reach_by(&self, inode: NodeId, may_look_up: bool) -> Option<Arc<OwnedFd>> {
         let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
         known.or_else(|| {
-            let root = self.root().or_else(|| self.held_by_caller())?;
+            let root = self
+                .root()
+                .or_else(|| self.state().spare.upgrade()?.try_clone().ok())
+                .or_else(|| self.held_by_caller())?;
             if inode == NodeId::ROOT && inode_of(&root) == Some(inode) {
                 return Some(Arc::new(root));
             }
@@ -269,10 +288,18 @@ fn syncfs(root: &OwnedFd) -> Option<()> {
     Some(())
 }
 
-fn write_back(file: &OwnedFd) -> Option<()> {
+fn write_back(file: &OwnedFd, bytes: Range<u64>, waits: bool) -> Option<()> {
     let file = open_to_read(file)?;
+    let waiting =
+        if waits { libc::SYNC_FILE_RANGE_WAIT_BEFORE | libc::SYNC_FILE_RANGE_WAIT_AFTER } else { 0 };
+    // A length of zero stands for "to the end".
+    let (offset, length) =
+        (bytes.start as i64, i64::try_from(bytes.end).map_or(0, |end| end - bytes.start as i64));
     // SAFETY: the call takes no pointer.
-    (unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) } == 0).then_some(())
+    let outcome = unsafe {
+        libc::sync_file_range(file.as_raw_fd(), offset, length, libc::SYNC_FILE_RANGE_WRITE | waiting)
+    };
+    (outcome == 0).then_some(())
 }
 
 fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {

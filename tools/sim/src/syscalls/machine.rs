@@ -287,6 +287,16 @@ impl allmend_fuse::Kernel for Machine {
         call.map(|(_, outcome)| outcome.is_some()).boxed_local()
     }
 
+    fn send_dirty_pages_of(
+        &self,
+        inode: NodeId,
+        bytes: Range<u64>,
+        waits: bool,
+    ) -> LocalBoxFuture<'static, bool> {
+        let call = self.own_call(async move |own| own.write_back_by_handle(inode.0, bytes, waits).await);
+        call.map(|(_, outcome)| outcome.is_some()).boxed_local()
+    }
+
     fn is_ours(&self, thread: u32) -> bool {
         self.own_threads.borrow().contains(&thread)
     }

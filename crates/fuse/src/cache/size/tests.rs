@@ -32,7 +32,10 @@ struct Slow {
 }
 
 impl Kernel for Slow {
-    fn notify(&self, _: Notification) -> LocalBoxFuture<'static, bool> {
+    fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool> {
+        if matches!(notification, Notification::DropPages(..)) {
+            return Box::pin(ready(true));
+        }
         self.notifications.update(|count| count + 1);
         Box::pin(pending())
     }
@@ -69,8 +72,12 @@ impl Kernel for Slow {
         unreachable!()
     }
 
+    fn background_max(&self) -> u64 {
+        2
+    }
+
     fn has_request(&self) -> bool {
-        unreachable!()
+        false
     }
 
     fn credentials(&self, _: u32, _: u32, _: u32) -> Option<Credentials> {
@@ -90,7 +97,7 @@ impl Kernel for Slow {
     }
 
     fn outlast_write_backs(&self, _: NodeId, _: Range<u64>) -> LocalBoxFuture<'static, bool> {
-        unreachable!()
+        Box::pin(ready(false))
     }
 
     fn is_ours(&self, _: u32) -> bool {
@@ -104,10 +111,13 @@ impl Kernel for Slow {
 
 /// Plays `scene` with an empty file that is open.
 fn play(scene: impl AsyncFnOnce(&Slow, &Cache, &Rc<Inode>)) {
+    play_on_kernel(true, scene);
+}
+
+fn play_on_kernel(drops_after_write_back: bool, scene: impl AsyncFnOnce(&Slow, &Cache, &Rc<Inode>)) {
     Sim::new(0).block_on(async {
         let (kernel, file) = (Rc::new(Slow::default()), |block| FileId::offline(BlockAddr(block)));
-        let features =
-            Features { maps_direct_files: true, drops_after_write_back: true, needs_sync_relay: false };
+        let features = Features { maps_direct_files: true, drops_after_write_back, needs_sync_relay: false };
         let cache = Cache::new(kernel.clone(), features, file(1));
         let inode = cache.inodes.borrow_mut().add(file(2), Attributes::new(Attr::default()));
         inode.opens.set(1);
@@ -387,5 +397,32 @@ fn a_size_is_not_taken_for_raised_while_the_nodes_own_threads_wait_for_a_process
     play(async |kernel, cache, inode| {
         kernel.is_starved.set(true);
         assert!(timeout(5 * WAIT_MAX, cache.raise_size(inode, 8192, true)).await.is_err());
+    });
+}
+
+#[test]
+fn an_old_kernels_write_backs_are_neither_confirmed_nor_taken_late_if_the_mount_is_out_of_reach() {
+    play_on_kernel(false, async |_, cache, inode| {
+        let (_mapper, pages) = (cache.add_mapper(&inode.file).await, inode.file.pages());
+        cache.begin_fill(inode, 0..8192, 1).finish();
+        assert_eq!(cache.finish_write_backs(std::slice::from_ref(inode), &(0..8192)).await, Err(Errno::IO));
+        cache.drop_pages_in_turn(&inode.file).await;
+        assert!(!pages.is_overdue(&(0..4096)), "the lock is still here");
+        pages.give_up_unproven_write_backs();
+        cache.begin_fill(inode, 4096..8192, 2).finish();
+        assert_eq!([0..4096, 4096..8192].map(|page| pages.is_overdue(&page)), [true, false]);
+    });
+}
+
+#[test]
+fn an_empty_queue_proves_nothing_while_other_files_write_backs_fill_the_kernels_limit() {
+    play(async |_, cache, inode| {
+        let (_mapper, began) = (cache.add_mapper(&inode.file).await, now());
+        let other = || cache.write_backs.count(sleep(WAIT_MAX));
+        let finish = async {
+            cache.finish_write_backs(std::slice::from_ref(inode), &(0..4096)).await.unwrap();
+            assert!(began.elapsed() >= WAIT_MAX);
+        };
+        futures::join!(other(), other(), finish);
     });
 }
