@@ -26,4 +26,5 @@ mod sizes;
 mod sqlite;
 mod strays;
 mod syncing;
+mod truncators;
 mod unasked;

@@ -56,8 +56,13 @@ pub trait Kernel {
     /// Gives `thread`, which has long been waiting for a processor, the first claim to one for a moment.
     fn lend_priority(&self, _thread: u32) {}
 
-    /// What `thread` is doing just now.
+    /// What `thread` is doing just now. The look waits for no request.
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight>;
+
+    /// Whether `thread` is seen to sleep at a place from which it goes on to clear no page.
+    fn has_gone_on(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
 
     /// False if `thread` is seen to sleep on something else than a page, or in a fault of its program.
     fn may_wait_for_page(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
@@ -141,6 +146,12 @@ pub trait Kernel {
     /// Starts a direct read of the node's own, which gets no further than to wait until no copy of a page of `bytes` is
     /// being written back (`fuse_range_is_writeback`). False if the inode cannot be reached.
     fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool>;
+
+    /// Starts a seek of the node's own, which takes the inode's `i_rwsem` (`fuse_file_llseek`), and so ends after the call
+    /// that holds it now. False if the inode cannot be reached.
+    fn outlast_lock_holder(&self, _inode: NodeId) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
 
     /// Ready once [`Kernel::send_dirty_pages`] has a way to the file system that keeps no mount busy, if there is one.
     /// Making it does keep the mount busy, so some program must be waiting for this.

@@ -49,6 +49,14 @@ impl Process {
         Ok(attr)
     }
 
+    /// `open_by_handle_at`, and as much of an `lseek` to data as takes the inode's lock.
+    pub async fn lock_by_handle(&self, nodeid: u64) -> Result<()> {
+        let file = self.open_existing(self.find_by_handle(nodeid).await?, libc::O_RDONLY).await?;
+        let _exclusive = file.0.inode.lock.write().await;
+        self.kernel.preempt().await;
+        Ok(())
+    }
+
     /// `lseek` to the end.
     pub async fn seek_end(&self, file: &File) -> Result<u64> {
         let _exclusive = file.0.inode.lock.write().await;

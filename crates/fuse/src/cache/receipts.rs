@@ -13,7 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Bug, Instant, now, planted, sleep, sleep_until, spawn, timeout};
+use allmend_env::{Bug, Instant, now, planted, sleep, sleep_until, spawn};
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
@@ -60,13 +60,13 @@ impl Receipt {
         self.arrive();
     }
 
-    /// Ready once there is no sign to hope for. A look at a thread can itself wait for the node.
+    /// Ready once there is no sign to hope for.
     async fn out_of_sight(&self, kernel: &dyn Kernel, is_urgent: bool) {
         if let Some(due) = self.due.get() {
             return sleep_until(due).await;
         }
         sleep(WAIT_MAX).await;
-        while let Ok(Sight::Running { .. }) = timeout(WAIT_MAX, kernel.look_at(self.thread)).await {
+        while let Sight::Running { .. } = kernel.look_at(self.thread).await {
             if is_urgent {
                 kernel.lend_priority(self.thread);
             }

@@ -10,6 +10,9 @@
 //! given up without harm, and it is once the thread is asleep for any reason but a request that we are working on: it
 //! may be behind the very call that waits for it. The truncator is then *overtaken*.
 //!
+//! No length of time shows that a thread has left. Its next request does, or a look that finds it outside its call, or
+//! that the node has had the inode's `i_rwsem`, which a truncate, a punch and a write hold until they are done.
+//!
 //! A file's inodes take turns at that: **a size is lowered only while the aliases have no pages, and those of a mapped
 //! file get none until the truncator has left.** Or a truncate through one name would hold up the dirty pages that
 //! the other's truncator waits for, and they would land after the cut.
@@ -36,8 +39,11 @@ const OUTLAST_MAX: Duration = Duration::from_secs(30);
 const HELD_UP_MAX: Duration = Duration::from_millis(250);
 
 /// How long one is waited for that sleeps on a page of which no request has told. Whoever has locked that page is waiting
-/// for a processor, unless it is another file's.
+/// for a processor, unless it is another file's. This limit is only for a node that cannot tell the two apart.
 const UNSENT_MAX: Duration = Duration::from_secs(4);
+
+/// How long one is given to show by itself that it has left, before the node makes a call to find out.
+const ASK_AFTER: Duration = Duration::from_millis(20);
 
 /// What a truncator clears.
 pub enum Clears {
@@ -57,6 +63,8 @@ pub struct Truncator {
     /// Whether it is the node's own `stat`, which says when it has left, and is behind no call until then.
     is_own: bool,
     is_watched: Cell<bool>,
+    /// Whether the node has failed to reach the inode, and so cannot wait for its lock.
+    is_out_of_reach: Cell<bool>,
     is_overtaken: Cell<bool>,
     /// Whether it is a writer for whom fills have stopped waiting. It may still raise the size when it wakes.
     is_passed: Cell<bool>,
@@ -68,6 +76,11 @@ pub struct Truncator {
 impl Truncator {
     fn is_writer(&self) -> bool {
         matches!(self.clears, Clears::Written(_))
+    }
+
+    /// Whether the node will learn that it has left, wherever it goes from there.
+    fn is_sure_to_tell(&self) -> bool {
+        self.is_own || self.holds_lock && !self.is_out_of_reach.get()
     }
 
     fn holds_back(&self) -> bool {
@@ -114,11 +127,13 @@ impl Inode {
             || self.file.pages.get().is_some_and(|pages| pages.has_fills(self))
     }
 
-    /// Forgets the truncators that have left. With no pages to clear, a thread that has run is as good as gone.
-    /// A writer is not: it may be asleep on a page whose `READ` has yet to be sent.
+    /// Forgets the truncators that have left. With no pages to clear, a thread that has run is as good as gone. But it may
+    /// be asleep on a page whose `READ` has yet to be sent, if it is a writer or the inode is open for reading.
     pub(super) fn sift_truncators(&self) {
+        let may_sleep =
+            |it: &Truncator| it.is_writer() || it.is_sure_to_tell() && self.opens.get() > self.writers.get();
         let has_gone = |it: &Truncator| {
-            it.receipt.has_left() || it.receipt.is_in() && !it.is_writer() && !self.may_have_pages()
+            it.receipt.has_left() || it.receipt.is_in() && !may_sleep(it) && !self.may_have_pages()
         };
         for gone in self.size.truncators.borrow_mut().extract_if(.., |it| has_gone(it)) {
             if let Clears::Written(written) = &gone.clears {
@@ -178,6 +193,7 @@ impl Cache {
             holds_lock,
             is_own,
             is_watched,
+            is_out_of_reach: Cell::new(false),
             is_overtaken,
             is_passed,
             seen_asleep,
@@ -278,11 +294,34 @@ impl Cache {
                     biased;
                     () = truncator.receipt.left() => {}
                     () = cache.follow(&inode, &truncator) => {}
+                    () = cache.take_lock_after(&inode, &truncator), if truncator.holds_lock => {}
+                    () = cache.find_asleep_elsewhere(&truncator), if !truncator.is_own => {}
                 }
             }
             truncator.receipt.leave();
             truncator.change.notify_waiters();
         });
+    }
+
+    /// Ready once the node has had the `i_rwsem` that the truncator's call has held.
+    async fn take_lock_after(&self, inode: &Inode, truncator: &Truncator) {
+        sleep(ASK_AFTER).await;
+        self.kernel.note_waiter(truncator.receipt.thread());
+        while !self.kernel.outlast_lock_holder(inode.id).await {
+            truncator.is_out_of_reach.set(true);
+            sleep(WAIT_MAX).await;
+        }
+    }
+
+    /// Ready once a truncator for which there is no such proof is seen to sleep outside its call.
+    async fn find_asleep_elsewhere(&self, truncator: &Truncator) {
+        loop {
+            sleep(PATIENCE).await;
+            let is_in_doubt = !truncator.is_sure_to_tell() && truncator.seen_asleep.get().is_some();
+            if is_in_doubt && self.kernel.has_gone_on(truncator.receipt.thread()).await {
+                return;
+            }
+        }
     }
 
     /// The size may have been measured while a writer slept. That thread may since have raised it, left its call, and gone
@@ -309,13 +348,15 @@ impl Cache {
         loop {
             let pause = if truncator.is_overtaken.get() { 10 * RETRY } else { RETRY };
             let looked = now();
-            let sight =
-                timeout(WAIT_MAX, self.kernel.look_at(receipt.thread())).await.unwrap_or(Sight::Hidden);
+            let sight = self.kernel.look_at(receipt.thread()).await;
             self.notice_late_raise(inode, truncator).await;
-            truncator.seen_asleep.set(matches!(sight, Sight::Blocked).then_some(looked));
+            // A thread that cannot be seen, and that has had its time to run, is most likely asleep.
+            let is_asleep =
+                matches!(sight, Sight::Blocked) || matches!(sight, Sight::Hidden) && receipt.is_in();
+            truncator.seen_asleep.set(is_asleep.then_some(looked));
             match sight {
                 Sight::Elsewhere => return,
-                Sight::Hidden if receipt.is_in() => return,
+                Sight::Hidden if receipt.is_in() && !truncator.is_sure_to_tell() => return,
                 Sight::Running { user_ticks } if user_ticks > *first_ticks.get_or_insert(user_ticks) => {
                     return;
                 }
@@ -323,8 +364,8 @@ impl Cache {
                     self.kernel.lend_priority(receipt.thread());
                     next_loan = looked + WAIT_MAX;
                 }
+                Sight::Blocked | Sight::Hidden if is_held_up() => held_up += pause,
                 Sight::Hidden | Sight::Running { .. } => {}
-                Sight::Blocked if is_held_up() => held_up += pause,
                 Sight::Blocked if inode.file.pages().is_busy(inode) => {}
                 Sight::Blocked if truncator.is_own => {}
                 // It may have left its call, and wait for a fill that yields to it.
@@ -334,7 +375,7 @@ impl Cache {
                 }
                 Sight::Blocked => unexplained += pause,
             }
-            if unexplained >= PATIENCE && !inode.may_have_pages() {
+            if unexplained >= PATIENCE && !inode.may_have_pages() && !truncator.is_sure_to_tell() {
                 return;
             }
             // Some kernels raise the size first, and drop other pages after an append than it has written.
@@ -347,7 +388,7 @@ impl Cache {
                 matches!(sight, Sight::Blocked) && may_wait_for_page.await.is_ok_and(|may| !may)
             };
             if held_up >= HELD_UP_MAX
-                || unexplained >= UNSENT_MAX
+                || unexplained >= UNSENT_MAX && !truncator.is_sure_to_tell()
                 || began.elapsed() >= OUTLAST_MAX
                 || unexplained >= HELD_UP_MAX && truncator.holds_back() && is_behind_a_call().await
             {

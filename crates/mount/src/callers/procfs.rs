@@ -10,7 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep};
+use allmend_env::{Instant, now, sleep, timeout};
 use allmend_fuse::{Credentials, Sight, WAIT_FOR_UNSEEN};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
@@ -178,10 +178,24 @@ pub async fn look_at(thread: u32) -> Sight {
     }
 }
 
-/// The letter of a thread's state, and how many ticks it has had in its program and in the kernel.
+/// The letter of a thread's state, and if it runs how many ticks it has had in its program and in the kernel. `None` if it has
+/// gone. A look that finds no thread, descriptor or memory is made again, and never passes for that.
 async fn state(thread: u32) -> Option<(u8, [u64; 2])> {
-    // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may wait for us.
-    spawn_blocking(move || read_state(thread)).await.ok().flatten()
+    loop {
+        match std::fs::read(format!("/proc/{thread}/status")).map_err(|it| Errno::from_io_error(&it)) {
+            Ok(status) => match field(&status, "State:")?.trim().bytes().next()? {
+                b'R' => {}
+                letter => return Some((letter, [0; 2])),
+            },
+            Err(Some(Errno::MFILE | Errno::NFILE | Errno::NOMEM)) => {}
+            Err(_) => return None,
+        }
+        // Not on this thread: `do_task_stat` waits for a process that is in `execve`, and that may come to wait for us.
+        if let Ok(Ok(Some(state))) = timeout(BLOCKED_MAX, spawn_blocking(move || read_state(thread))).await {
+            return Some(state);
+        }
+        sleep(POLL).await;
+    }
 }
 
 /// It allocates nothing.

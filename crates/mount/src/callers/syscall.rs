@@ -116,11 +116,13 @@ pub fn may_wait_for_page(thread: u32) -> bool {
     place.is_none_or(|it| it == "0" || it.contains("folio") || it.contains("page")) && !has_gone_on(thread)
 }
 
-/// Whether `thread` sleeps on a page that it wants to use, and not to clear. Without its stack, that shows only if it is outside
-/// any call. A ring's worker shows the same, but has no address in the program.
-fn has_gone_on(thread: u32) -> bool {
+/// See [`Kernel::has_gone_on`](allmend_fuse::Kernel::has_gone_on): it sleeps outside FUSE, or on a page that it wants to use.
+/// Without its stack, that shows only if it is outside any call. A ring's worker shows the same, but has no address in the program.
+pub fn has_gone_on(thread: u32) -> bool {
     let clears = |stack: &str| stack.contains("truncate_") || stack.contains("invalidate_inode_pages");
-    stack(thread).is_some_and(|it| it.contains("folio_wait") && !clears(&it))
+    // The stack of a thread that runs meanwhile is empty or torn. One that is whole reaches down to its system call.
+    let is_outside_fuse = |stack: &str| stack.contains("_sys_") && !stack.contains("fuse_");
+    stack(thread).is_some_and(|it| (it.contains("folio_wait") || is_outside_fuse(&it)) && !clears(&it))
         || read(thread, "syscall").is_some_and(|line| line.starts_with(b"-1 ") && !line.ends_with(b" 0x0\n"))
 }
 

@@ -154,6 +154,10 @@ impl Kernel for Device {
         procfs::look_at(thread).boxed_local()
     }
 
+    fn has_gone_on(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        spawn_blocking(move || syscall::has_gone_on(thread)).map(Result::unwrap_or_default).boxed_local()
+    }
+
     fn may_wait_for_page(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         let look = spawn_blocking(move || syscall::may_wait_for_page(thread));
         look.map(|may| may.unwrap_or(true)).boxed_local()
@@ -238,6 +242,10 @@ impl Kernel for Device {
 
     fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {
         self.own_calls.read_nothing(inode, bytes).boxed_local()
+    }
+
+    fn outlast_lock_holder(&self, inode: NodeId) -> LocalBoxFuture<'static, bool> {
+        self.own_calls.seek(inode).boxed_local()
     }
 
     fn expect_dirty_pages(&self) -> LocalBoxFuture<'static, ()> {

@@ -23,7 +23,7 @@ use allmend_fuse::protocol::abi::NodeId;
 use allmend_fuse::{OWN_NAME_BYTES, Rights};
 use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
-use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 
 use crate::device::apart::apart;
 use crate::mountpoint::spare::clone_mount;
@@ -120,6 +120,13 @@ impl OwnCalls {
     /// Starts to read `bytes` into no memory at all. The result is whether each read got as far as to notice that.
     pub fn read_nothing(&self, inode: NodeId, bytes: Range<u64>) -> impl Future<Output = bool> + use<> {
         self.call_on(inode, |file| read_nothing(file, bytes))
+    }
+
+    /// Starts a seek that takes the inode's lock. The result is whether it has been made. It then fails, which does not matter.
+    pub fn seek(&self, inode: NodeId) -> impl Future<Output = bool> + use<> {
+        self.call_on(inode, |file| {
+            open_to_read(file).map(|file| _ = rustix::fs::seek(file, SeekFrom::Data(0)))
+        })
     }
 
     /// Makes the spare mount, unless that has been tried since the last [`OwnCalls::drop_spare`].

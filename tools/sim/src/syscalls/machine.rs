@@ -297,6 +297,11 @@ impl allmend_fuse::Kernel for Machine {
         call.map(|(_, outcome)| outcome.is_some()).boxed_local()
     }
 
+    fn outlast_lock_holder(&self, inode: NodeId) -> LocalBoxFuture<'static, bool> {
+        let call = self.own_call(async move |own| own.lock_by_handle(inode.0).await);
+        call.map(|(_, outcome)| outcome.is_some()).boxed_local()
+    }
+
     fn is_ours(&self, thread: u32) -> bool {
         self.own_threads.borrow().contains(&thread)
     }

@@ -29,6 +29,8 @@ struct Slow {
     heeds_loans: Cell<bool>,
     /// Whether those that sleep do so on an inode's lock.
     is_behind_a_lock: Cell<bool>,
+    /// Whether the inode's lock is free. `None` if the node cannot reach the inode.
+    is_unlocked: Cell<Option<bool>>,
 }
 
 impl Kernel for Slow {
@@ -98,6 +100,13 @@ impl Kernel for Slow {
 
     fn outlast_write_backs(&self, _: NodeId, _: Range<u64>) -> LocalBoxFuture<'static, bool> {
         Box::pin(ready(false))
+    }
+
+    fn outlast_lock_holder(&self, _: NodeId) -> LocalBoxFuture<'static, bool> {
+        match self.is_unlocked.get() {
+            Some(false) => Box::pin(pending()),
+            is_unlocked => Box::pin(ready(is_unlocked.is_some())),
+        }
     }
 
     fn is_ours(&self, _: u32) -> bool {
@@ -425,4 +434,18 @@ fn an_empty_queue_proves_nothing_while_other_files_write_backs_fill_the_kernels_
         };
         futures::join!(other(), other(), finish);
     });
+}
+
+#[test]
+fn a_sleeping_truncator_is_waited_for_just_as_long_as_it_has_the_inodes_lock() {
+    for (is_mapped, has_left) in [(false, false), (false, true), (true, false), (true, true)] {
+        play(async |kernel, cache, inode| {
+            let _mapper = if is_mapped { Some(cache.add_mapper(&inode.file).await) } else { None };
+            kernel.is_unlocked.set(Some(has_left));
+            cache.set_by(inode, 100, 7);
+            let patience = if has_left { PATIENCE } else { 20 * WAIT_MAX };
+            assert_eq!(timeout(patience, cache.outlast_truncators(&inode.file)).await.is_ok(), has_left);
+            assert_eq!(cache.would_be_spoilt(inode, &(0..4096), &[1; 4096], now()), !has_left);
+        });
+    }
 }
