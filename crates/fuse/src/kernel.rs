@@ -38,6 +38,11 @@ pub trait Kernel {
     /// dropped. The result is false if the kernel had nothing by that name.
     fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool>;
 
+    /// Whether a [`Notification::RaiseSize`] for `inode` still waits for a thread or a processor, and not yet for its page.
+    fn has_yet_to_raise(&self, _inode: NodeId) -> bool {
+        false
+    }
+
     /// Whether a request is waiting to be received.
     fn has_request(&self) -> bool;
 

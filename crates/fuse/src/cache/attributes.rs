@@ -59,6 +59,8 @@ pub struct Attributes {
     timeout_end: Cell<Instant>,
     /// Whether a timeout has been granted since they were last expired, or a reply sent that must not come late.
     needs_expiry: Cell<bool>,
+    /// The thread that was last granted a timeout.
+    granted_to: Cell<u32>,
     /// The inode was made from attributes that were made up, so it never gets a timeout.
     pub is_placeholder: bool,
     /// Until then the node must hear of every check of permissions (`calls::gaps`).
@@ -79,6 +81,7 @@ impl Attributes {
             rights: StoredRights::default(),
             timeout_end: Instant::ZERO.into(),
             needs_expiry: false.into(),
+            granted_to: 0.into(),
             is_placeholder: false,
             no_timeout_until: Instant::ZERO.into(),
             is_losing_link: false.into(),
@@ -218,7 +221,7 @@ impl Cache {
             state.rights.are_behind.set(false);
             inode.size.forget_others(new.size);
             inode.size.may_become(new.size);
-            return (new, self.grant(state, valid_until));
+            return (new, self.grant(state, valid_until, thread));
         }
         let must_be_stored = state.rights.are_behind.get();
         if would_resize() || !must_be_stored && state.timeout_may_be_running() {
@@ -345,17 +348,25 @@ impl Cache {
         if !file.any_inode(|inode| inode.attributes.needs_expiry()) {
             return;
         }
-        let (give_up, pace) = (now() + WAIT_MAX, Pace::default());
+        let (ask_thread, pace) = (now() + WAIT_MAX, Pace::default());
         for inode in file.inodes() {
             pace.step().await;
             // If the kernel has no such inode, then either it is about to say that it has forgotten it, or it has
             // yet to act on the reply that names it. Only asking again can tell.
+            let mut has_run = false;
             while inode.attributes.needs_expiry()
                 && !self.try_expire(&inode)
                 && self.is_known(&inode)
-                && now() < give_up
+                && !has_run
             {
-                Box::pin(sleep(RETRY)).await;
+                if now() < ask_thread {
+                    Box::pin(sleep(RETRY)).await;
+                } else {
+                    // If it is still missing once that thread has run, the kernel has made it and dropped it.
+                    let receipt = self.receipts.expect(inode.attributes.granted_to.get());
+                    Box::pin(receipt.wait(&*self.kernel)).await;
+                    has_run = true;
+                }
             }
         }
     }
@@ -369,11 +380,12 @@ impl Cache {
         is_expired
     }
 
-    fn grant(&self, state: &Attributes, valid_until: Instant) -> Timeout {
+    pub(super) fn grant(&self, state: &Attributes, valid_until: Instant, thread: u32) -> Timeout {
         if state.is_placeholder || !(state.no_timeout_until.get()..valid_until).contains(&now()) {
             return Timeout::NONE;
         }
         state.needs_expiry.set(true);
+        state.granted_to.set(thread);
         state.timeout_end.set(now() + TIMEOUT + ROUNDING_MAX);
         Timeout { length: TIMEOUT, deadline: valid_until }
     }

@@ -198,6 +198,11 @@ async fn state(thread: u32) -> Option<(u8, [u64; 2])> {
     }
 }
 
+/// Whether `thread` is seen to sleep uninterruptibly. It waits for nothing.
+pub fn is_blocked(thread: u32) -> bool {
+    read(thread, "status").is_some_and(|it| field(&it, "State:").is_some_and(|it| it.trim().starts_with('D')))
+}
+
 /// It allocates nothing.
 fn read_state(thread: u32) -> Option<(u8, [u64; 2])> {
     let (mut path, mut stat) = ([0; 64], [0; 4096]);

@@ -127,6 +127,10 @@ impl Kernel for Device {
         self.notifier.start(notification).boxed_local()
     }
 
+    fn has_yet_to_raise(&self, inode: NodeId) -> bool {
+        self.notifier.has_yet_to_raise(inode)
+    }
+
     fn has_request(&self) -> bool {
         events(self.fd.get_ref()) == PollFlags::IN
     }

@@ -7,12 +7,17 @@
 
 #![allow(unsafe_code)]
 
+use std::cell::RefCell;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::sync::Arc;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::{Arc, Weak};
 
+use allmend_fuse::protocol::abi::NodeId;
 use allmend_fuse::protocol::notification::Notification;
 use rustix::fs::{Mode, OFlags};
 
+use crate::callers::procfs::is_blocked;
 use crate::device::apart::apart;
 use crate::device::notify;
 use crate::threads::NOTIFICATIONS;
@@ -22,21 +27,41 @@ const FUSE_DEV_IOC_CLONE: libc::Ioctl = 0x8004_E500_u32 as _;
 /// Sends notifications through a pool of threads.
 pub struct Notifier {
     device: Arc<OwnedFd>,
+    /// The raises of a size that have not ended, each with its thread, or 0 until it has one.
+    raises: RefCell<Vec<(NodeId, Weak<AtomicU32>)>>,
 }
 
 impl Notifier {
     pub fn new(device: Arc<OwnedFd>) -> Self {
-        Self { device: clone_of(&device).map_or(device, Arc::new) }
+        Self { device: clone_of(&device).map_or(device, Arc::new), raises: RefCell::default() }
     }
 
     /// See [`Kernel::notify`](allmend_fuse::Kernel::notify).
     pub fn start(&self, notification: Notification) -> impl Future<Output = bool> + use<> {
-        let device = self.device.clone();
-        // SAFETY: it uses no other descriptor.
-        let send =
-            move || unsafe { apart(Some(&device), || Some(()), || Some(notify(&*device, &notification))) };
-        let sent = NOTIFICATIONS.run(send);
+        let (device, thread) = (self.device.clone(), Arc::new(AtomicU32::new(0)));
+        if let Notification::RaiseSize(inode, _) = notification {
+            let mut raises = self.raises.borrow_mut();
+            if raises.len() == raises.capacity() {
+                raises.retain(|(_, thread)| thread.strong_count() > 0);
+            }
+            raises.push((inode, Arc::downgrade(&thread)));
+        }
+        let sent = NOTIFICATIONS.run(move || {
+            let introduce = || {
+                thread.store(rustix::thread::gettid().as_raw_pid() as u32, SeqCst);
+                Some(())
+            };
+            // SAFETY: it uses no other descriptor.
+            unsafe { apart(Some(&device), introduce, || Some(notify(&*device, &notification))) }
+        });
         async { sent.await.ok().flatten().expect("the kernel refused a notification") }
+    }
+
+    /// See [`Kernel::has_yet_to_raise`](allmend_fuse::Kernel::has_yet_to_raise).
+    pub fn has_yet_to_raise(&self, inode: NodeId) -> bool {
+        let is_on_its_way =
+            |thread: &Weak<AtomicU32>| thread.upgrade().is_some_and(|it| !is_blocked(it.load(SeqCst)));
+        self.raises.borrow().iter().any(|(raised, thread)| *raised == inode && is_on_its_way(thread))
     }
 }
 

@@ -29,6 +29,8 @@ struct Slow {
     heeds_loans: Cell<bool>,
     /// Whether those that sleep do so on an inode's lock.
     is_behind_a_lock: Cell<bool>,
+    /// Whether it has yet to act on the reply that makes the inode.
+    lacks_inode: Cell<bool>,
     /// Whether the inode's lock is free. `None` if the node cannot reach the inode.
     is_unlocked: Cell<Option<bool>>,
 }
@@ -54,8 +56,12 @@ impl Kernel for Slow {
         if self.is_starved.get() { Box::pin(pending()) } else { Box::pin(ready(Some(self.size.get()))) }
     }
 
+    fn has_yet_to_raise(&self, _: NodeId) -> bool {
+        self.is_starved.get()
+    }
+
     fn expire_attributes(&self, _: NodeId) -> bool {
-        true
+        !self.lacks_inode.get()
     }
 
     fn has_run(&self, _: u32) -> LocalBoxFuture<'static, ()> {
@@ -405,7 +411,7 @@ fn a_mapped_page_is_filled_though_an_allocation_has_overtaken_the_thread_that_sl
 fn a_size_is_not_taken_for_raised_while_the_nodes_own_threads_wait_for_a_processor() {
     play(async |kernel, cache, inode| {
         kernel.is_starved.set(true);
-        assert!(timeout(5 * WAIT_MAX, cache.raise_size(inode, 8192, true)).await.is_err());
+        assert!(timeout(60 * WAIT_MAX, cache.raise_size(inode, 8192, true)).await.is_err());
     });
 }
 
@@ -448,4 +454,19 @@ fn a_sleeping_truncator_is_waited_for_just_as_long_as_it_has_the_inodes_lock() {
             assert_eq!(cache.would_be_spoilt(inode, &(0..4096), &[1; 4096], now()), !has_left);
         });
     }
+}
+
+#[test]
+fn attributes_do_not_pass_for_expired_while_the_thread_that_is_to_store_them_waits_for_a_processor() {
+    play(async |kernel, cache, inode| {
+        kernel.is_starved.set(true);
+        kernel.lacks_inode.set(true);
+        cache.grant(&inode.attributes, now() + WAIT_MAX, 7);
+        let mut expire = std::pin::pin!(cache.expire_attributes(&inode.file));
+        assert!(timeout(60 * WAIT_MAX, &mut expire).await.is_err());
+        kernel.lacks_inode.set(false);
+        kernel.has_let_all_run.set(true);
+        expire.await;
+        assert!(!inode.attributes.needs_expiry());
+    });
 }
