@@ -1,10 +1,14 @@
 //! A thread that has cut a file or punched a hole holds up readers only while it is clearing pages.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::process::Command;
+use std::time::{Duration, Instant};
 
-use crate::common::{Farm, Mapping};
-use crate::exactness::rig::{Kind, PAGE, confine};
+use rustix::fs::{FallocateFlags, fallocate};
+
+use crate::common::{Farm, Mapping, wait_until};
+use crate::exactness::rig::{Kind, PAGE, confine, read_write};
 
 /// `posix_spawn` sleeps uninterruptibly until its child has opened the FIFO, as a call to a hung NFS server would.
 const SLEEPER: &str = "
@@ -42,4 +46,50 @@ fn a_job_that_has_truncated_a_file_and_sleeps_elsewhere_holds_up_no_reader() {
 fn nor_does_it_on_a_node_without_file_handles_or_the_right_to_trace() {
     read_beside_a_sleeper(Kind::NoHandles);
     read_beside_a_sleeper(Kind::NoPtrace);
+}
+
+/// A punch stands still at each of these `failpoints`, as it does while the disk is away. Meanwhile a fault has locked the
+/// page, and another node wants to write into the hole.
+fn stall_a_punch(failpoints: &[(&str, Duration)]) {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    fs::write(node.path("file"), [1; PAGE]).unwrap();
+    let [file, other] = [0, 1].map(|node| read_write(&farm.path(node, "file")));
+    let mapping = Mapping::new(&file, PAGE, true);
+    let hold =
+        |from: usize| String::from_iter(failpoints[from..].iter().map(|it| format!("{} hold\n", it.0)));
+    node.set_failpoints(&hold(0));
+    std::thread::scope(|scope| {
+        let how = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        let file = &file;
+        scope.spawn(move || fallocate(file, how, 0, PAGE as u64).unwrap());
+        node.wait_for_failpoint(failpoints[0].0);
+        let reads = node.counter("/fuse/calls/read");
+        let fault = scope.spawn(|| mapping.can_be_read());
+        wait_until("the fault", || node.counter("/fuse/calls/read") > reads);
+        let write = scope.spawn(|| other.write_all_at(&[2], 0).unwrap());
+        for (index, (failpoint, stall)) in failpoints.iter().enumerate() {
+            node.wait_for_failpoint(failpoint);
+            let began = Instant::now();
+            wait_until("the stall to end", || write.is_finished() || began.elapsed() > *stall);
+            node.set_failpoints(&hold(index + 1));
+        }
+        assert!(fault.join().unwrap(), "the fault and the punch waited for each other");
+    });
+    assert_eq!([mapping.get(0), mapping.get(1)], [2, 0]);
+    drop((mapping, file, other));
+    farm.finish();
+}
+
+#[test]
+fn a_punch_that_stalls_with_the_file_locked_keeps_the_lock_until_its_reply() {
+    stall_a_punch(&[
+        ("fs.allocate.locked", Duration::from_secs(4)),
+        ("fuse.allocate.after_change", Duration::from_millis(500)),
+    ]);
+}
+
+#[test]
+fn a_punch_that_stalls_after_making_its_hole_keeps_the_lock_until_its_reply() {
+    stall_a_punch(&[("fuse.allocate.after_change", Duration::from_secs(4))]);
 }

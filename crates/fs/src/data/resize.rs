@@ -51,6 +51,7 @@ impl Fs {
                 let locked = self.growable(handle.file()).await?;
                 self.write_back(&locked).await?;
                 self.drop_privileges(&locked, caller, space).await?;
+                failpoint("fs.allocate.locked").await;
                 let growth = Growth::prepare(self, &locked, new_size.max(locked.size())).await?;
                 match allocate {
                     // Locking the file has finished the hole, unless a node that knows nothing of that wrote first.

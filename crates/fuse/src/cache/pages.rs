@@ -42,6 +42,7 @@ pub const PATIENCE: Duration = Duration::from_millis(50);
 const HOLD_MIN: Duration = Duration::from_millis(1);
 
 /// How long a recall waits for a hole to be punched. That may itself wait for other nodes, if the volume is full.
+/// The time in which the punch uses the lock does not count, or a stall of the disk would use it up.
 const PUNCH_MAX: Duration = Duration::from_secs(3);
 
 /// How long a read-ahead is waited for, because it may be holding back a `RELEASE`. That wait must end: the read-ahead
@@ -66,7 +67,7 @@ pub struct Pages {
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
     turn: RwLock<()>,
     phase: Cell<Phase>,
-    is_being_punched: Cell<bool>,
+    punch: Cell<Punch>,
     locked: RefCell<Vec<Locked>>,
     last_fill: Cell<Option<Instant>>,
     /// The write-backs that have arrived and are not done.
@@ -90,6 +91,15 @@ enum Phase {
     Draining,
     /// No page is filled.
     Closed,
+}
+
+/// How far the punch has come that is under way.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Punch {
+    #[default]
+    None,
+    Begun,
+    Made,
 }
 
 /// Pages that an unanswered request has locked. They hold nothing yet, so they need no dropping.
@@ -186,9 +196,16 @@ impl Drop for ClosedLocker {
 /// Keeps the lock from a punch until its reply, or the kernel would clear what another node has written since.
 pub struct Punching<'a>(&'a Pages);
 
+impl Punching<'_> {
+    /// Notes that the hole is made, so that the call waits for no other node any more.
+    pub fn has_made_hole(&self) {
+        self.0.punch.set(Punch::Made);
+    }
+}
+
 impl Drop for Punching<'_> {
     fn drop(&mut self) {
-        self.0.is_being_punched.set(false);
+        self.0.punch.set(Punch::None);
         self.0.change.notify_waiters();
     }
 }
@@ -196,12 +213,12 @@ impl Drop for Punching<'_> {
 impl File {
     /// For a call that holds off fills.
     pub fn punching(&self) -> Punching<'_> {
-        self.pages().is_being_punched.set(true);
+        self.pages().punch.set(Punch::Begun);
         Punching(self.pages())
     }
 
-    fn is_being_punched(&self) -> bool {
-        self.pages.get().is_some_and(|pages| pages.is_being_punched.get())
+    fn punch(&self) -> Punch {
+        self.pages.get().map_or(Punch::None, |pages| pages.punch.get())
     }
 
     pub fn pages(&self) -> &Pages {
@@ -408,20 +425,23 @@ impl Cache {
             }
             failpoint("fuse.recall.before_pages").await;
         }
-        // The time for punches runs from the first that is met, or a stall of the disk would use it up.
-        let (began, mut give_up) = (now(), None);
+        let awaits_punch = |waited| match file.punch() {
+            Punch::None => false,
+            // A void lock cannot be lent to it.
+            Punch::Made if !recall.is_void() => true,
+            Punch::Begun | Punch::Made => waited < PUNCH_MAX,
+        };
+        let (began, mut waited_for_punches) = (now(), Duration::ZERO);
         while !self.is_unmounted.get() {
             // A truncator may be waiting for a fill, which needs the exclusive lock if the file is mapped.
             if (is_exclusive || !file.is_mapped()) && file.has_truncators() {
                 file.pages().enter(Phase::Draining);
                 recall.serving(Box::pin(self.outlast_truncators_in(file, recall))).await;
-            } else if is_exclusive
-                && file.is_being_punched()
-                && now() < *give_up.get_or_insert(now() + PUNCH_MAX)
-            {
+            } else if is_exclusive && awaits_punch(waited_for_punches) {
                 file.pages().enter(Phase::Draining);
-                let punched = file.pages().until(|| !file.is_being_punched());
-                recall.serving(timeout(PUNCH_MAX, punched).map(drop)).await;
+                let punched = file.pages().until(|| file.punch() == Punch::None);
+                recall.serving(timeout(PATIENCE, punched).map(drop)).await;
+                waited_for_punches += PATIENCE;
             } else if is_exclusive && file.any_inode(is_wanted) && file.pages().pinners.hold_up(began) {
                 file.pages().enter(Phase::Open);
                 recall.serving(Box::pin(file.pages().pinners.outlast(began))).await;

@@ -333,7 +333,7 @@ impl Adapter {
         let punches = !matches!(how, Allocate::Reserve { .. });
         let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
         file.note_change();
-        let _punching = punches.then(|| file.punching());
+        let punching = punches.then(|| file.punching());
         let is_stuck = async || {
             if !punches || keep_size || !inode.size.may_be_above(end) {
                 return Ok(false);
@@ -347,6 +347,8 @@ impl Adapter {
         }
         failpoint("fuse.allocate.before_change").await;
         let allocated = self.fs.allocate_for(&open.handle, how, offset, length, &self.sender(request)).await;
+        punching.iter().for_each(|punching| punching.has_made_hole());
+        failpoint("fuse.allocate.after_change").await;
         // A full volume leaves a part done.
         self.cache.expire_attributes(file).await;
         allocated.map_err(errno)?;
