@@ -316,8 +316,8 @@ fn a_stat_beside_an_extending_truncate_shows_the_size_that_the_node_has_answered
 }
 
 /// The kernel takes no smaller size until `FALLOC_FL_ZERO_RANGE` has returned, which first waits for the pages in its range.
-/// So the file is cut to `size` once that call has begun, and is read when it has come to `failpoint`.
-fn zero_beside_a_sendfile(size: usize, failpoint: &str) -> Result<(), Errno> {
+/// So the file is cut to `size` once that call has begun, and is then read.
+fn zero_beside_a_sendfile(size: usize) -> Result<(), Errno> {
     let farm = Farm::new(1);
     let node = farm.node(0);
     fs::write(node.path("file"), [1; 16 * PAGE]).unwrap();
@@ -328,8 +328,6 @@ fn zero_beside_a_sendfile(size: usize, failpoint: &str) -> Result<(), Errno> {
         let zeroed = scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100));
         node.wait_for_failpoint("fuse.allocate.begin");
         read_write(&node.path("link")).set_len(size as u64).unwrap();
-        node.set_failpoints(&format!("{failpoint} hold"));
-        node.wait_for_failpoint(failpoint);
         let reads = node.counter("/fuse/calls/read");
         let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), 4 * PAGE));
         wait_until("the read-ahead", || node.counter("/fuse/calls/read") > reads);
@@ -340,7 +338,7 @@ fn zero_beside_a_sendfile(size: usize, failpoint: &str) -> Result<(), Errno> {
         zeroed.join().unwrap()
     });
     let first = fs::read(node.path("file")).unwrap()[0];
-    assert!(zeroed == Err(Errno::IO) || first == u8::from(zeroed.is_err()), "{zeroed:?} left {first}");
+    assert_eq!(first, u8::from(zeroed.is_err()), "after {zeroed:?}");
     drop(file);
     farm.finish();
     zeroed
@@ -348,20 +346,53 @@ fn zero_beside_a_sendfile(size: usize, failpoint: &str) -> Result<(), Errno> {
 
 #[test]
 fn zeroing_a_range_does_not_wait_for_a_read_ahead_that_waits_for_a_smaller_size() {
-    assert_eq!(zero_beside_a_sendfile(6000, "fuse.allocate.begin"), Ok(()));
+    assert_eq!(zero_beside_a_sendfile(6000), Ok(()));
 }
 
 #[test]
 fn zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page() {
-    assert_ne!(zero_beside_a_sendfile(3000, "fuse.allocate.begin"), Err(Errno::IO));
-    _ = zero_beside_a_sendfile(3000, "fuse.allocate.before_change");
+    assert_eq!(zero_beside_a_sendfile(3000), Err(Errno::OPNOTSUPP));
+}
+
+/// A reader could lock that page at any time before the call has cleared it.
+#[test]
+fn zeroing_the_last_page_is_refused_beside_a_truncate_though_nobody_reads_it_yet() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "file"), [1; 16 * PAGE]).unwrap();
+    let (node, file) = (farm.node(0), read_write(&farm.path(0, "file")));
+    node.set_failpoints("fuse.allocate.begin hold");
+    std::thread::scope(|scope| {
+        let zeroed = scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100));
+        node.wait_for_failpoint("fuse.allocate.begin");
+        read_write(&farm.path(1, "file")).set_len(3000).unwrap();
+        node.clear_failpoints();
+        assert_eq!(zeroed.join().unwrap(), Err(Errno::OPNOTSUPP));
+    });
+    assert_eq!(fs::read(farm.path(1, "file")).unwrap(), [1; 3000]);
+    wait_until("another try to succeed", || fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100).is_ok());
+    drop(file);
+    farm.finish();
 }
 
 #[test]
-fn zeroing_a_range_succeeds_beside_a_truncate_and_a_fill_of_the_last_page() {
-    allmend_env::known_race("a-fill-waited-for-a-size-that-waited-for-it", "it was refused", || {
-        assert_eq!(zero_beside_a_sendfile(3000, "fuse.allocate.begin"), Ok(()), "it was refused");
-    });
+fn zeroing_the_last_page_succeeds_just_after_a_truncate_through_another_name_or_node() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
+    fs::hard_link(farm.path(0, "file"), farm.path(0, "link")).unwrap();
+    let file = read_write(&farm.path(0, "file"));
+    for node in 0..2 {
+        let cutter = read_write(&farm.path(node, "link"));
+        let mapping = Mapping::new(&cutter, PAGE, true);
+        for round in 0..20 {
+            file.write_all_at(&[1; 3 * PAGE], 0).unwrap();
+            mapping.set(100, round);
+            cutter.set_len(3000).unwrap();
+            assert_eq!(fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100), Ok(()), "node {node}");
+            assert_eq!([mapping.get(99), mapping.get(100)], [0, round]);
+        }
+    }
+    drop(file);
+    farm.finish();
 }
 
 /// The file is shortened once no path leads to node 1's mount, where it is still open.

@@ -64,6 +64,8 @@ pub struct Pages {
     /// Whether the kernel has ever written one back.
     pub were_written: Cell<bool>,
     pub pinners: Pinners,
+    /// The threads that have asked for pages, since the file was last opened with no mapper.
+    readers: Cell<Readers>,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
     turn: RwLock<()>,
     phase: Cell<Phase>,
@@ -91,6 +93,14 @@ enum Phase {
     Draining,
     /// No page is filled.
     Closed,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+enum Readers {
+    #[default]
+    Nobody,
+    One(u32),
+    Several,
 }
 
 /// How far the punch has come that is under way.
@@ -275,13 +285,21 @@ impl Pages {
         self.change.notify_waiters();
     }
 
-    pub fn has_fills(&self, inode: &Inode) -> bool {
-        self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
+    pub fn note_reader(&self, thread: u32) {
+        self.readers.set(if self.has_other_readers(thread) {
+            Readers::Several
+        } else {
+            Readers::One(thread)
+        });
     }
 
-    /// Whether one of those has locked the page with this byte.
-    pub(super) fn is_filling(&self, inode: &Inode, byte: u64) -> bool {
-        self.locked.borrow().iter().any(|locked| locked.inode == inode.id && locked.bytes.contains(&byte))
+    /// Whether any thread but this one has asked for pages.
+    pub fn has_other_readers(&self, thread: u32) -> bool {
+        ![Readers::Nobody, Readers::One(thread)].contains(&self.readers.get())
+    }
+
+    pub fn has_fills(&self, inode: &Inode) -> bool {
+        self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
     }
 
     /// Whether a request that has arrived may be keeping a thread from a page of `inode`.
@@ -329,6 +347,7 @@ impl Cache {
             }
         }
         file.pages().were_dropped.update(|were| were && file.is_mapped());
+        file.pages().readers.update(|readers| if file.is_mapped() { readers } else { Readers::Nobody });
         file.pages().mappers.update(|count| count + 1);
         Mapper(file.clone())
     }

@@ -62,6 +62,7 @@ impl Adapter {
         let expect_wanted = || if self.interrupts.is_abandoned(request) { Err(Errno::INTR) } else { Ok(()) };
         expect_wanted()?;
         let (fill, arrived) = (self.cache.begin_fill(inode, bytes.clone(), request.header.unique), now());
+        file.pages().note_reader(request.header.thread);
         if file.is_mapped() {
             self.cache.kernel.expect_dirty_pages().await;
         }
@@ -334,18 +335,18 @@ impl Adapter {
         let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
         file.note_change();
         let punching = punches.then(|| file.punching());
-        let is_stuck = async || {
-            if !punches || keep_size || !inode.size.may_be_above(end) {
+        let races_a_truncate = async || {
+            if !punches || keep_size {
                 return Ok(false);
             }
-            let size = self.fs.getattr_locked(file.id, true).await.map_err(errno)?.size;
-            Ok(Box::pin(self.cache.would_meet_stuck_fill(inode, end, size.max(end))).await)
+            let size = self.size_in_kernel(inode, true, false).await?.size;
+            Ok(Box::pin(self.cache.may_meet_stuck_fill(inode, end, size.max(end))).await)
         };
-        if is_stuck().await? {
+        if races_a_truncate().await? {
+            self.cache.lower_after(inode, request.header.thread);
             // Programs know this answer, and write zeros instead.
             return Err(Errno::OPNOTSUPP);
         }
-        failpoint("fuse.allocate.before_change").await;
         let allocated = self.fs.allocate_for(&open.handle, how, offset, length, &self.sender(request)).await;
         punching.iter().for_each(|punching| punching.has_made_hole());
         failpoint("fuse.allocate.after_change").await;
@@ -358,11 +359,9 @@ impl Adapter {
         if must_confirm {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
-        if is_stuck().await? {
-            tracing::warn!(
-                "zeroing a range of inode {} fails, since it has met a truncate and a read",
-                file.id
-            );
+        // Only if the lock has been away since the first look, as after a lost lease.
+        if races_a_truncate().await? {
+            tracing::warn!("zeroing a range of inode {} fails, since a truncate has overtaken it", file.id);
             return Err(Errno::IO);
         }
         self.size_in_kernel(inode, true, false).await?;
