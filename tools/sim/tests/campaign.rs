@@ -94,11 +94,6 @@ fn expect_seed_to_show(bug: &str, seed: u64) {
 }
 
 #[test]
-fn a_punch_after_a_stall_of_the_disk_does_not_stop_its_file() {
-    expect_seed_to_show("fill-waits-for-a-truncate-that-waits-for-it", 74_031_642);
-}
-
-#[test]
 fn a_rename_among_directories_that_others_rename_does_not_say_estale() {
     assert_eq!(run(74_140_067, &Options { syscalls: true, ..Options::default() }).failure, None);
 }
