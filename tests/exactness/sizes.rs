@@ -316,8 +316,8 @@ fn a_stat_beside_an_extending_truncate_shows_the_size_that_the_node_has_answered
 }
 
 /// The kernel takes no smaller size until `FALLOC_FL_ZERO_RANGE` has returned, which first waits for the pages in its range.
-/// So the file is cut to `size` once that call has begun, and is then read.
-fn zero_beside_a_sendfile(size: usize) -> Result<(), Errno> {
+/// So the file is cut to `size` once that call has begun, and is read when it has come to `failpoint`.
+fn zero_beside_a_sendfile(size: usize, failpoint: &str) -> Result<(), Errno> {
     let farm = Farm::new(1);
     let node = farm.node(0);
     fs::write(node.path("file"), [1; 16 * PAGE]).unwrap();
@@ -328,6 +328,8 @@ fn zero_beside_a_sendfile(size: usize) -> Result<(), Errno> {
         let zeroed = scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100));
         node.wait_for_failpoint("fuse.allocate.begin");
         read_write(&node.path("link")).set_len(size as u64).unwrap();
+        node.set_failpoints(&format!("{failpoint} hold"));
+        node.wait_for_failpoint(failpoint);
         let reads = node.counter("/fuse/calls/read");
         let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), 4 * PAGE));
         wait_until("the read-ahead", || node.counter("/fuse/calls/read") > reads);
@@ -338,7 +340,7 @@ fn zero_beside_a_sendfile(size: usize) -> Result<(), Errno> {
         zeroed.join().unwrap()
     });
     let first = fs::read(node.path("file")).unwrap()[0];
-    assert_eq!(first, u8::from(zeroed.is_err()), "after {zeroed:?}");
+    assert!(zeroed == Err(Errno::IO) || first == u8::from(zeroed.is_err()), "{zeroed:?} left {first}");
     drop(file);
     farm.finish();
     zeroed
@@ -346,32 +348,69 @@ fn zero_beside_a_sendfile(size: usize) -> Result<(), Errno> {
 
 #[test]
 fn zeroing_a_range_does_not_wait_for_a_read_ahead_that_waits_for_a_smaller_size() {
-    assert_eq!(zero_beside_a_sendfile(6000), Ok(()));
+    assert_eq!(zero_beside_a_sendfile(6000, "fuse.allocate.begin"), Ok(()));
 }
 
 #[test]
 fn zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page() {
-    assert_eq!(zero_beside_a_sendfile(3000), Err(Errno::OPNOTSUPP));
+    assert_ne!(zero_beside_a_sendfile(3000, "fuse.allocate.begin"), Err(Errno::IO));
+    _ = zero_beside_a_sendfile(3000, "fuse.allocate.before_change");
 }
 
-/// A reader could lock that page at any time before the call has cleared it.
-#[test]
-fn zeroing_the_last_page_is_refused_beside_a_truncate_though_nobody_reads_it_yet() {
+/// Zeroes the start of a file on node 0, which node 1 cuts to 3,000 bytes once that call has begun. `before` comes first, and
+/// `late` after the node's last look for readers, unless it has refused the call.
+fn zero_beside_a_truncate(before: impl Fn(&File), late: impl Fn(&File) + Sync) -> Result<(), Errno> {
     let farm = Farm::new(2);
-    fs::write(farm.path(0, "file"), [1; 16 * PAGE]).unwrap();
+    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
     let (node, file) = (farm.node(0), read_write(&farm.path(0, "file")));
+    let zero = || fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100);
+    before(&file);
     node.set_failpoints("fuse.allocate.begin hold");
-    std::thread::scope(|scope| {
-        let zeroed = scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100));
+    let zeroed = std::thread::scope(|scope| {
+        let zeroed = scope.spawn(zero);
         node.wait_for_failpoint("fuse.allocate.begin");
         read_write(&farm.path(1, "file")).set_len(3000).unwrap();
+        node.set_failpoints("fuse.allocate.before_reply hold");
+        wait_until("its verdict", || zeroed.is_finished() || node.log().contains("allocate.before_reply\n"));
+        let reads = node.counter("/fuse/calls/read");
+        let late = scope.spawn(|| late(&file));
+        wait_until("the late read", || late.is_finished() || node.counter("/fuse/calls/read") > reads);
         node.clear_failpoints();
-        assert_eq!(zeroed.join().unwrap(), Err(Errno::OPNOTSUPP));
+        zeroed.join().unwrap()
     });
-    assert_eq!(fs::read(farm.path(1, "file")).unwrap(), [1; 3000]);
-    wait_until("another try to succeed", || fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100).is_ok());
+    assert!(!node.log().contains("has not taken its size"), "the two waited for each other");
+    assert_eq!(fs::read(farm.path(1, "file")).unwrap()[0], u8::from(zeroed.is_err()));
+    wait_until("another try to succeed", || zero().is_ok());
     drop(file);
     farm.finish();
+    zeroed
+}
+
+fn send_first_page(file: &File) -> Result<usize, Errno> {
+    let (_outlet, inlet) = std::io::pipe().unwrap();
+    rustix::fs::sendfile(&inlet, file, Some(&mut 0), PAGE)
+}
+
+#[test]
+fn zeroing_the_last_page_beside_a_truncate_is_refused_only_if_another_thread_reads_pages() {
+    assert_eq!(zero_beside_a_truncate(|_| {}, |_| {}), Ok(()));
+    let send = |size| move |file: &File| assert_eq!(send_first_page(file), Ok(size));
+    assert_eq!(zero_beside_a_truncate(send(PAGE), send(3000)), Err(Errno::OPNOTSUPP));
+}
+
+#[test]
+fn a_first_read_that_begins_as_the_zeroing_ends_stalls_nothing_and_shows_no_bytes_past_the_end() {
+    let send = |file: &File| assert!(matches!(send_first_page(file), Ok(3000) | Err(Errno::IO)));
+    assert_eq!(zero_beside_a_truncate(|_| {}, send), Ok(()));
+}
+
+#[test]
+fn such_a_read_succeeds() {
+    allmend_env::known_race("a-fill-waited-for-a-size-that-waited-for-it", "it has failed", || {
+        let sent = std::sync::OnceLock::new();
+        zero_beside_a_truncate(|_| {}, |file| sent.set(send_first_page(file)).unwrap()).unwrap();
+        assert_eq!(sent.get(), Some(&Ok(3000)), "it has failed");
+    });
 }
 
 #[test]

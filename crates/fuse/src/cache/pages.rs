@@ -29,6 +29,7 @@ use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 pub(super) use self::write_backs::WriteBacks;
 use super::inodes::{File, Inode};
 use super::pinners::Pinners;
+use super::zeroing::Readers;
 use super::{Cache, count};
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
@@ -64,8 +65,7 @@ pub struct Pages {
     /// Whether the kernel has ever written one back.
     pub were_written: Cell<bool>,
     pub pinners: Pinners,
-    /// The threads that have asked for pages, since the file was last opened with no mapper.
-    readers: Cell<Readers>,
+    pub readers: Readers,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
     turn: RwLock<()>,
     phase: Cell<Phase>,
@@ -93,14 +93,6 @@ enum Phase {
     Draining,
     /// No page is filled.
     Closed,
-}
-
-#[derive(Clone, Copy, Default, PartialEq, Eq)]
-enum Readers {
-    #[default]
-    Nobody,
-    One(u32),
-    Several,
 }
 
 /// How far the punch has come that is under way.
@@ -285,19 +277,6 @@ impl Pages {
         self.change.notify_waiters();
     }
 
-    pub fn note_reader(&self, thread: u32) {
-        self.readers.set(if self.has_other_readers(thread) {
-            Readers::Several
-        } else {
-            Readers::One(thread)
-        });
-    }
-
-    /// Whether any thread but this one has asked for pages.
-    pub fn has_other_readers(&self, thread: u32) -> bool {
-        ![Readers::Nobody, Readers::One(thread)].contains(&self.readers.get())
-    }
-
     pub fn has_fills(&self, inode: &Inode) -> bool {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
     }
@@ -347,7 +326,6 @@ impl Cache {
             }
         }
         file.pages().were_dropped.update(|were| were && file.is_mapped());
-        file.pages().readers.update(|readers| if file.is_mapped() { readers } else { Readers::Nobody });
         file.pages().mappers.update(|count| count + 1);
         Mapper(file.clone())
     }

@@ -72,15 +72,13 @@ impl Adapter {
     async fn own_stat(&self, inode: &Rc<Inode>, thread: u32) -> Answer {
         failpoint("fuse.own_stat.begin").await;
         inode.attributes.outlast_timeout().await;
-        let mut alone = if inode.size.is_covered() { None } else { Some(self.cache.lowering(inode).await) };
+        let _alone = self.cache.lowering(inode).await;
         loop {
             // With the lock that a fill needs, since this thread may come to wait for one while the lock stays.
             let is_mapped = inode.file.is_mapped();
             let attr = self.fs.getattr_locked(inode.file.id, is_mapped).await.map_err(errno)?;
             if !self.cache.is_in_use(inode) {
                 return Err(Errno::AGAIN);
-            } else if alone.is_none() && !inode.size.is_covered() {
-                alone = Some(self.cache.lowering(inode).await);
             } else if !inode.size.is_up_to(attr.size, false) {
                 self.cache.approach(inode, attr.size, false).await;
             } else if !inode.file.receipts.are_in() {
