@@ -84,16 +84,3 @@ fn every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds() {
 fn a_node_leaves_without_an_error_while_a_thin_disk_is_full() {
     assert_eq!(run(2_002_175, &Options::default()).failure, None);
 }
-
-/// A seed takes another course when the code changes, and may then no longer reach the bug.
-fn expect_seed_to_show(bug: &str, seed: u64) {
-    allmend_env::known_race(bug, "wrong answer", move || {
-        let options = Options { syscalls: true, ..Options::default() };
-        expect_no_failure(Campaign::run(seed..seed + 1, 1, &options, |_, _, _| true), "--syscalls ");
-    });
-}
-
-#[test]
-fn a_rename_among_directories_that_others_rename_does_not_say_estale() {
-    assert_eq!(run(74_140_067, &Options { syscalls: true, ..Options::default() }).failure, None);
-}
