@@ -17,7 +17,7 @@ So it proves as much as mutual CHAP would, with nothing to configure, and on the
 
 It has only a URL and perhaps a secret, and the impostor can answer just as an array with one-way CHAP does. Nor does the listener's user tell: root may well mount a disk that an ordinary user serves.
 Nor does `--volume`, which any user can read in the list of processes. So a second line in the file of secrets makes a node demand mutual CHAP, of the stand-in or of an array.
-Discovery is exempt, since arrays keep other secrets for it, or none.
+Discovery is exempt, since arrays keep other secrets for it, or none. It was also run against LIO (Linux 6.1) with `userid_mutual` and `password_mutual`: the right secret mounts, and a wrong one is refused.
 
 `allmend up` makes both secrets if it is given none. Had its disk then demanded them, `allmend status URL` would have stopped working. So that disk, which admits only its owner anyway, takes a login without a secret too.
 A mount by hand that leaves out `--chap-file` gets no proof, on this disk as on any other.

@@ -40,3 +40,7 @@ To refuse the mount would shut out volumes that exist. To stay with one group fo
 a proof or a bound: at once if its path is logged in and has nothing in flight, and otherwise after `--disk-command-timeout`.
 
 A node whose lost path had no write in flight could move at once too. It does not. Most nodes would, and would then fence the few that had one and must wait.
+
+The first version overlooked that some node may be on the other group anyway, because it mounted while the first was away. In the simulator that one node fenced all three that were waiting,
+since no portal answered them. To count a spare's answers as signs of life would have made the whole farm wait minutes for one node's broken cable. So a watcher extends its patience only
+while it sees a group down itself (`failover_delay`; `cluster/tests/simulated/one_portal_group.rs`).

@@ -7,7 +7,16 @@ Each of these is now a fault of the stand-in (`docs/disk.md`), and has a test in
 On SCST a node's commits cut its own reads from 400 a second to 32. Urgent commands went as HEAD OF QUEUE, on the wrong guess that this means "sooner".
 In SAM it also means that no later SIMPLE command begins until this one has ended. SIMPLE commands do not wait for each other, so there was little to overtake.
 
-Every command now goes as SIMPLE. Heartbeats and commits still overtake in the node's own queue, whose windows keep the target's short.
+In the simulator, with reads of 2 ms, writes of 30 ms, commits back to back and ten heartbeats a second, one reader gets 466 reads a second alone. Beside those writes:
+
+| Sent as HEAD OF QUEUE | Reads a second |
+|---|--:|
+| Commits and heartbeats, as before | 32 |
+| Only heartbeats (the commit "Send only commands of one sector as HEAD OF QUEUE") | 320 |
+| **Nothing** | 467 |
+
+So every command now goes as SIMPLE. That was not run again on SCST itself.
+Heartbeats and commits still overtake in the node's own queue, whose windows keep the target's short.
 
 ## How long to stay away
 

@@ -86,6 +86,9 @@ pub trait Device: Fencing {
     /// Whether the disk has several controllers. A failover may hold one node's commands long after another's.
     fn can_fail_over(&self) -> bool;
 
+    /// How long other nodes may have to wait just now, before they can leave a controller that this one sees is lost.
+    fn failover_delay(&self) -> std::time::Duration;
+
     /// A count that changes whenever any controller answers anything, be it only a ping or one step of a login.
     fn times_heard(&self) -> u64;
 

@@ -26,6 +26,8 @@ use crate::{Result, keys};
 const SETTLING_TIME: Duration = Duration::from_secs(10);
 /// The same while no path in use can carry anything. It outlasts the new logins that follow a reset.
 const SETTLING_TIME_IN_AN_OUTAGE: Duration = Duration::from_millis(200);
+/// How long after this session the others may find that a portal group is back, and resume their heartbeats.
+const RETURN_TIME_MAX: Duration = Duration::from_secs(20);
 const POLL: Duration = Duration::from_millis(50);
 
 /// How a session chooses.
@@ -151,13 +153,20 @@ impl Session {
     fn is_tied_to_its_path(&self) -> bool {
         let bound = self.resets.command_timeout.get();
         let is_long_lost =
-            |path: &Path| path.state.get() == State::Down && path.lost_at.get().elapsed() >= bound;
+            |path: &Path| path.state.get() == State::Down && path.changed_at.get().elapsed() >= bound;
         self.choice.rule.get() == Rule::OneGroup
             && !self
                 .paths
                 .borrow()
                 .iter()
                 .all(|path| path.is_surplus.get() || path.is_idle() || is_long_lost(path))
+    }
+
+    /// How long other sessions may be tied to a portal group that this one finds down, or only just back.
+    pub fn failover_delay(&self) -> Duration {
+        let is_away = |path: &Rc<Path>| !path.is_up() || path.changed_at.get().elapsed() < RETURN_TIME_MAX;
+        let may_be_tied = self.choice.rule.get() == Rule::OneGroup && self.all_paths().iter().any(is_away);
+        if may_be_tied { self.resets.command_timeout.get() } else { Duration::ZERO }
     }
 
     fn change_paths(&self) {

@@ -78,6 +78,10 @@ impl Device for Initiator {
         self.shared.session.0.has_several_paths()
     }
 
+    fn failover_delay(&self) -> Duration {
+        self.shared.session.0.failover_delay()
+    }
+
     fn times_heard(&self) -> u64 {
         self.shared.session.0.paths.borrow().iter().map(|path| path.portal.times_heard.get()).sum()
     }

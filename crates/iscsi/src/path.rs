@@ -56,8 +56,8 @@ pub(crate) struct Path {
     pub stranger: RefCell<Option<Identity>>,
     /// Whether another has been chosen in its place. It then takes no new command.
     pub is_surplus: Cell<bool>,
-    /// When its last connection ended.
-    pub lost_at: Cell<Instant>,
+    /// When a connection of its last began or ended.
+    pub changed_at: Cell<Instant>,
     /// How long the target has asked it to wait before the next login (Time2Wait).
     pub time_to_wait: Cell<Duration>,
     pub queue: RefCell<Queue>,
@@ -120,7 +120,7 @@ impl Session {
             controller: Cell::new(None),
             stranger: RefCell::default(),
             is_surplus: Cell::new(false),
-            lost_at: Cell::new(now()),
+            changed_at: Cell::new(now()),
             time_to_wait: Cell::default(),
             queue: RefCell::default(),
             work: Notify::new(),
@@ -247,6 +247,7 @@ impl Path {
 
     fn come_up(&self, session: &Session) {
         self.state.set(State::Up);
+        self.changed_at.set(now());
         self.logins.update(|logins| logins + 1);
         self.has_written.set(false);
         self.suspects.take();
@@ -264,7 +265,7 @@ impl Path {
     /// Sorts out the commands that were `unanswered`, with the times at which they were sent, oldest first.
     fn go_down(&self, session: &Session, unanswered: Vec<(Instant, Command)>, drain_at: Instant) {
         self.state.set(State::Down);
-        self.lost_at.set(now());
+        self.changed_at.set(now());
         if session.has_several_paths() {
             self.question_registration(false);
         }

@@ -77,7 +77,8 @@ impl Stranding {
     }
 
     pub fn is_hopeless(&self, me: &Registrant) -> bool {
-        let is_hopeless = self.length.get() >= (me.timing.fence_after * PATIENCE).max(PATIENCE_MIN);
+        let patience = (me.timing.fence_after * PATIENCE).max(PATIENCE_MIN) + me.disk.failover_delay();
+        let is_hopeless = self.length.get() >= patience;
         if is_hopeless {
             reached("a node that no portal answered was given up");
         }

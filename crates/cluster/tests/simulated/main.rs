@@ -12,6 +12,7 @@ mod key_comes_back;
 mod lost_reservation;
 mod membership;
 mod messages;
+mod one_portal_group;
 mod outages;
 mod partitions;
 mod recovery;
