@@ -13,17 +13,17 @@ A write-back of several transactions marks its file as trimming until the last. 
 
 If the file has blocks past its size when such a write-back begins, it also gets the flag `KeepsSpace`. What is written there is then made unwritten again, and not freed (`Edit::finish_trimming`).
 
-To cut a written extent that reaches across the size takes room. So the run of blocks that could make one is mapped last, along with the new size (`write_out` in `data/write_back.rs`).
+To cut a written extent that reaches across the size takes room. So the piece that could make one is mapped last, along with the new size (`write_out` in `data/write_back.rs`).
 
-## What is left
+The first fix moved that piece's whole run, since the tree's splits had been reserved by the run. But a run can lie in so many extents that a transaction ends within it. Only a forged inode had shown that, until 250 blocks were written over
+space that was set aside at every second block. Now only the piece moves, and the write that reaches the old end reserves one more split: two to six blocks, until its write-back.
 
-If that run lies in several extents, a transaction can still end within it. To move only its first piece would need splits of the tree that the write has not reserved, so a full volume could lose the write.
-The extent that reaches across the size then has to be cut. If its leaf has no room for a piece and the node has no block at hand, the part of that extent that lies past the size is still freed, so that the file stays writable.
+A file that an earlier release left with such an extent must still be cut. If its leaf has no room and the node has no block at hand, the part past the size is freed, so that the file stays writable.
 To fill it with zeros would not do, since no written block may lie past the size. To wait for a block would stop every write to the file while the volume is full.
 
 ## Test
 
-`a_crash_while_holes_are_filled_leaves_the_space_set_aside_past_the_size` and the test after it, which also requires that nothing is cut, in `crates/fs/tests/fs/set_aside.rs`. `an_undone_extension_leaves_…` there is expected to fail.
+`a_crash_while_holes_are_filled_leaves_the_space_set_aside_past_the_size` and the two tests after it, which also require that nothing is cut, in `crates/fs/tests/fs/set_aside.rs`. The last test there forges what an earlier release could leave.
 
 ## Cost
 

@@ -125,7 +125,8 @@ impl<'a> Edit<'a> {
         match self.unwrite_blocks(past_size.clone()).await {
             Ok(true) => self.set_trimming(false),
             Ok(false) => {}
-            // The first mapping begins within the size, and there is no room to cut it. To shorten it takes none.
+            // The first mapping begins within the size, as only a node of `4eb8f01` or before can have left it, and there is
+            // no room to cut it. To shorten it takes none.
             Err(Error::NoSpace) => {
                 *self = Self::new(self.tree.cache, locked, self.space);
                 if let Some(cut) = self.unmap_next(past_size).await? {

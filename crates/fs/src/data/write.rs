@@ -289,8 +289,12 @@ impl Fs {
     /// What buffering `blocks` adds to the write-back's needs: blocks for data, and at worst for the tree.
     async fn cost_of(&self, locked: &Exclusive, tree: &Tree<'_>, blocks: Range<u64>) -> Result<(u64, u64)> {
         let mappings = tree.mappings(blocks.clone()).await?;
+        // With space set aside past the size, the piece at the old end is mapped by itself (see `write_out`).
+        let old_end = blocks_of(0..locked.fields().size.get()).end;
+        let is_apart = blocks.contains(&old_end) && tree.next_mapping(old_end).await?.is_some();
         let buffer = locked.buffer.borrow();
-        let (mut new_blocks, mut splits) = (0, 0);
+        let (mut new_blocks, mut splits) =
+            (0, u64::from(is_apart && buffer.as_ref().is_none_or(|it| !it.has(old_end))));
         // Writing on at the end of a run of new blocks needs no new mapping.
         let adjoins =
             buffer.as_ref().is_some_and(|buffer| buffer.is_all_new() && buffer.adjoins(blocks.start));

@@ -286,46 +286,52 @@ fn a_crash_undoes_an_extension_and_leaves_the_space_that_was_set_aside_for_it() 
     }
 }
 
-/// The inode is edited to be as a crash leaves it, since a replay would bring the dead node's blocks along.
+/// One run of writes continues the last extent, and then passes through so many others that a transaction ends in it.
 #[test]
-fn an_undone_extension_leaves_the_space_set_aside_though_the_leaf_and_the_volume_are_full() {
-    allmend_env::known_bug("a-crash-took-back-space-set-aside", "the space is gone", || {
-        on_volume(256 * MIB, async |rig| {
-            let node = rig.mount().await;
-            let make = async |fs: &Fs| {
-                let file = create(fs, fs.root(), "file").await.unwrap();
-                fs.write(&file, WriteAt::Offset(1000 * BLOCK), &noise(1, 80 * BLOCK)).await.unwrap();
-                fs.flush(&file).await.map(|()| file.file()).unwrap()
-            };
-            let file = node.run(make).await;
-            rig.unmount(&node).await;
-            let key = Superblock::decode(&rig.disk.peek(0, BLOCK_BYTES)).unwrap().seal_key;
-            let offset = file.block().offset();
-            let read = || Block::verify(&rig.disk.peek(offset, BLOCK_BYTES), key, file.block()).unwrap();
+fn a_crash_within_the_run_at_the_old_end_leaves_no_extent_to_cut() {
+    let set_aside = Vec::from_iter(std::iter::once(1..10).chain((11..600).step_by(2).map(|at| at..at + 1)));
+    tear_write_back(1, set_aside.leak(), Vec::from_iter(1..250), false);
+}
 
-            let pieces = (read().node().free_bytes() / item_bytes(Mapping::BYTES)) as u64;
-            let node = rig.mount().await;
-            let fill_leaf = async move |fs: &Fs| {
-                let handle = fs.open(file).await.unwrap().0;
-                for piece in 0..pieces {
-                    fs.allocate(&handle, KEEP_SIZE, 2 * piece * BLOCK, BLOCK).await.unwrap();
-                }
-            };
-            node.run(fill_leaf).await;
-            rig.unmount(&node).await;
-            let mut inode = read();
-            inode.inode_mut().size = (1001 * BLOCK).into();
-            inode.inode_mut().set(Flag::Trimming, true);
-            inode.inode_mut().set(Flag::KeepsSpace, true);
-            rig.disk.poke(offset, &Vec::<u8>::from(inode.sealed(key)));
+/// The inode is edited to be as a crash of `4eb8f01` could leave it: with a written extent across its size.
+#[test]
+fn a_file_whose_extent_cannot_be_cut_at_its_size_stays_writable_and_shows_no_old_bytes() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let make = async |fs: &Fs| {
+            let file = create(fs, fs.root(), "file").await.unwrap();
+            fs.write(&file, WriteAt::Offset(1000 * BLOCK), &noise(1, 80 * BLOCK)).await.unwrap();
+            fs.flush(&file).await.map(|()| file.file()).unwrap()
+        };
+        let file = node.run(make).await;
+        rig.unmount(&node).await;
+        let key = Superblock::decode(&rig.disk.peek(0, BLOCK_BYTES)).unwrap().seal_key;
+        let offset = file.block().offset();
+        let read = || Block::verify(&rig.disk.peek(offset, BLOCK_BYTES), key, file.block()).unwrap();
 
-            let write = async move |fs: &Fs| {
-                fill(fs).await;
-                let (handle, before) = fs.open(file).await.unwrap();
-                fs.write(&handle, WriteAt::Offset(1000 * BLOCK), b"x").await.unwrap();
-                assert!(fs.getattr(file).await.unwrap().blocks >= before.blocks, "the space is gone");
-            };
-            rig.mount().await.run(write).await;
-        });
+        let pieces = (read().node().free_bytes() / item_bytes(Mapping::BYTES)) as u64;
+        let node = rig.mount().await;
+        let fill_leaf = async move |fs: &Fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            for piece in 0..pieces {
+                fs.allocate(&handle, KEEP_SIZE, 2 * piece * BLOCK, BLOCK).await.unwrap();
+            }
+        };
+        node.run(fill_leaf).await;
+        rig.unmount(&node).await;
+        let mut inode = read();
+        inode.inode_mut().size = (1001 * BLOCK).into();
+        inode.inode_mut().set(Flag::Trimming, true);
+        inode.inode_mut().set(Flag::KeepsSpace, true);
+        rig.disk.poke(offset, &Vec::<u8>::from(inode.sealed(key)));
+
+        let write = async move |fs: &Fs| {
+            fill(fs).await;
+            let (handle, _) = fs.open(file).await.unwrap();
+            fs.write(&handle, WriteAt::Offset(1000 * BLOCK), b"x").await.unwrap();
+            fs.setattr(file, SetAttr { size: Some(1002 * BLOCK), ..SetAttr::default() }).await.unwrap();
+            assert!(fs.read(&handle, 1001 * BLOCK, BLOCK_BYTES).await.unwrap()[..] == [0; BLOCK_BYTES]);
+        };
+        rig.mount().await.run(write).await;
     });
 }
