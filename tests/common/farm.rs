@@ -34,6 +34,8 @@ pub struct Setup {
     pub private_network: bool,
     /// After this long every process is killed, which turns a hung call into a failed one.
     pub time_limit: Duration,
+    /// Another release's program, to make the volume and to run its first nodes.
+    pub first_release: Option<PathBuf>,
 }
 
 impl Default for Setup {
@@ -46,6 +48,7 @@ impl Default for Setup {
             mount_options: Vec::new(),
             private_network: false,
             time_limit: Duration::from_secs(180),
+            first_release: None,
         }
     }
 }
@@ -77,8 +80,13 @@ impl Farm {
     pub fn with(nodes: usize, setup: Setup) -> Self {
         let farm = Self::unformatted(setup);
         let Setup { slots, journal_size, .. } = farm.setup;
-        farm.must(["mkfs", &farm.url(), "--slots", &slots.to_string(), "--journal-size", journal_size]);
-        let nodes: Vec<_> = (0..nodes).map(|index| farm.spawn(index, |_| {})).collect();
+        let release =
+            |command: &mut Command| farm.setup.first_release.iter().for_each(|it| use_release(command, it));
+        let mut mkfs =
+            allmend(["mkfs", &farm.url(), "--slots", &slots.to_string(), "--journal-size", journal_size]);
+        release(&mut mkfs);
+        farm.run_command(mkfs).expect_success();
+        let nodes: Vec<_> = (0..nodes).map(|index| farm.spawn(index, release)).collect();
         nodes.iter().for_each(|node| node.wait_until_mounted());
         farm
     }
@@ -313,6 +321,14 @@ pub fn allmend(arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> Command {
     let mut command = tethered(env!("CARGO_BIN_EXE_allmend"));
     command.args(arguments);
     command
+}
+
+/// Has a `command` of [`allmend`] run another `program`.
+pub fn use_release(command: &mut Command, program: &Path) {
+    let mut other = tethered(program.to_str().unwrap());
+    other.args(command.get_args().skip(other.get_args().len()));
+    other.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    *command = other;
 }
 
 fn next_number() -> usize {

@@ -19,7 +19,7 @@ mod process;
 
 use std::time::{Duration, Instant};
 
-pub use farm::{Farm, Outcome, Setup, allmend};
+pub use farm::{Farm, Outcome, Setup, allmend, use_release};
 pub use mapping::Mapping;
 pub use node::Node;
 pub use process::{Process, Signal};

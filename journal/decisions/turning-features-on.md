@@ -1,0 +1,29 @@
+# Turning a feature on while the volume is mounted
+
+## The problem
+
+`4eb8f01` ignores a field that it does not know, and counts every lease as 500 ms. So a newer node may state a longer lease, or trust the absence of a mark, only once no such node can be a member.
+The superblock had flags for this, but nothing set one safely on a mounted volume.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Write the flag and tell the members, as `77fbcece` did | An older member goes on writing, and its replay refuses every dead node's journal. |
+| No flag: each node looks at the members' protocols | An older node can join at any later moment, and an older `fsck` or `fence` is no member at all. |
+| One flag, set after a check of the members | Members hear of it at different times. One would trust the absence of a mark that another does not write yet. |
+| A flag, and then a record in a hidden directory | Right for quotas. But leases and fences lie below the file system, and a recoverer cannot read a directory that the dead node may hold. |
+| **Two flags:** *announced*, and then *active* | Chosen. Both are in the one sector that every program reads first. |
+
+It shares its lock, its telling of the members and its way to a mounted node with `allmend grow` (`fs/src/admin/`).
+
+The announcement is an incompatible flag and not a read-only one, because the older `allmend fence` heeds only those.
+
+## What is left
+
+An older node that joins between the check and the announcement is a member of a volume that it cannot recover others on. The command finds it at its second check, names it and activates nothing.
+The announcement is not taken back, since a node treats a flag that has gone as damage. The window is one reading of the slots long.
+
+## Tests
+
+`crates/fs/tests/fs/features.rs` kills or delays a node at each of ten steps. `tests/recovery/upgrades.rs` uses a real build of `4eb8f01`.
