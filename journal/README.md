@@ -8,6 +8,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [failure-detection](decisions/failure-detection.md): signs of life go over the network, and verdicts come from the disk.
 - [void-leases](decisions/void-leases.md): a silent node loses its shared locks with its lease, and keeps its mount.
 - [slot-protocol](decisions/slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
+- [rejoining](decisions/rejoining.md): the rules for a mount that outlives its node, from a model.
+- [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.
 - [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [choosing-paths](decisions/choosing-paths.md): two paths in use, and spares that stay logged in.
 - [ways-of-real-arrays](decisions/ways-of-real-arrays.md): no HEAD OF QUEUE, and how long to stay away when a target asks.

@@ -22,7 +22,7 @@ pub struct Args {
 #[derive(clap::Subcommand)]
 enum Command {
     /// Show each feature that this release knows, and whether the volume has it
-    #[command(alias = "show")]
+    #[command(alias = "show", after_help = "Examples:\n  allmend features list iscsi://127.0.0.1:3260")]
     List {
         #[command(flatten)]
         disk: DiskArgs,
@@ -34,6 +34,7 @@ enum Command {
     ///
     /// The volume may be mounted and in use, but only by nodes that know them. Afterwards, releases that do not know
     /// them refuse the volume. A crash does no harm, and running this again finishes the work.
+    #[command(after_help = "Examples:\n  allmend features enable iscsi://127.0.0.1:3260 drain-marks")]
     Enable {
         #[command(flatten)]
         disk: DiskArgs,
