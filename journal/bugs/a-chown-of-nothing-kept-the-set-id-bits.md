@@ -1,6 +1,6 @@
 # `chown(-1, -1)` left a program's set-ID bits
 
-**Open** for a stranger, and for a file with capabilities, if the file is open for writing on that node and the node cannot see the call.
+A node that cannot see the call now [serves no stranger](../decisions/single-user-mounts.md), and the call of a 32-bit program is seen. On a single-user mount the bits still stay if the file has capabilities too and is open for writing.
 
 ## How it showed
 
@@ -22,4 +22,4 @@ In the two cases that are left, both calls send the very same requests. To guess
 
 ## Test
 
-`a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused` and the test after it, in `tests/exactness/rare_calls.rs`. There, `a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its_caller` is expected to fail.
+`a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused` and the test after it, in `tests/exactness/rare_calls.rs`.

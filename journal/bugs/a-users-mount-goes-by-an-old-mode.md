@@ -2,6 +2,8 @@
 
 **Open for a moment in each second, for a caller that the node may not trace and that starts from the file itself. Open for any caller whose check stalls for a second.**
 
+It grants nobody a right any more: such a mount [serves only its own user](../decisions/single-user-mounts.md).
+
 ## How it showed
 
 On an ordinary user's mount, three programs read a directory's ACL in a loop. After each of 30 `chmod 0` on another node, `access` still allowed it. The kernel itself reads the ACL in most checks for a user who is not the owner.

@@ -1,6 +1,6 @@
 # A caller from outside the node's container is refused what its groups allow
 
-**Open for capabilities.**
+**Ended by a rule:** such a caller is [not served](../decisions/single-user-mounts.md), unless he is the node's own user. The fix below has been taken out.
 
 ## How it showed
 
@@ -26,9 +26,7 @@ The node refuses a mount that would propagate out of its namespace, so it takes 
 
 ## Test
 
-`a_callers_other_groups_count_wherever_it_runs` and `a_new_owner_is_obeyed_at_once`, in `tests/exactness/rights.rs`.
-Also `a_caller_outside_its_nodes_container_may_use_a_file_that_is_open_to_several_groups` and `so_he_may_a_directory_that_another_node_is_busy_in`.
-`a_caller_outside_its_nodes_container_may_act_as_an_owner_by_a_capability` there is expected to fail.
+`a_node_that_cannot_see_a_caller_lets_in_only_its_own_user`, in `tests/exactness/rights.rs`.
 
 ## Cost
 

@@ -165,6 +165,15 @@ fn an_ordinary_user_can_write_to_the_volume_that_up_made() {
     assert!(with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("hello\n"));
 }
 
+#[test]
+fn an_ordinary_users_mount_serves_nobody_else_whatever_fuse_conf_allows() {
+    let script = "echo user_allow_other >fuse.conf; mount --bind fuse.conf /etc/fuse.conf
+        user ./allmend up --nodes 1 --dir farm --size 1G >log 2>&1 &
+        until grep -q 'needs to run as root' log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
+        refused 'Permission denied' ls farm/mnt/0; user ls farm/mnt/0";
+    with_a_user(&Farm::empty(Setup::default()), script).expect_success();
+}
+
 /// Such a node has no file handles with which to reach its own inodes.
 #[test]
 fn an_ordinary_users_seek_finds_the_end_that_another_node_has_set() {

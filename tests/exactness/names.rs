@@ -10,7 +10,9 @@ use allmend_torture::calls::{has_io_uring, rename_by_io_uring};
 use rustix::fs::{Access, AtFlags, CWD, OFlags, RenameFlags, renameat_with};
 use rustix::io::{Errno, Result};
 
-use super::rig::{Kind, become_user, beside, judge, judge_confined, judge_on, set_mode, stagger, tries};
+use super::rig::{
+    Kind, become_user, beside, judge, judge_confined, judge_on, judge_users, set_mode, stagger, tries,
+};
 use crate::common::{in_parallel, wait_until};
 
 /// Three nodes claim each frame by the same rename. A frame is a file, a file with a second name, a symbolic link or
@@ -80,7 +82,7 @@ fn the_same_rename_that_must_not_replace_has_one_winner() {
 #[test]
 fn users_who_race_to_create_a_name_get_the_file_or_are_refused_it() {
     const NODES: usize = 4;
-    judge_confined(NODES, |rig| {
+    judge_users(NODES, |rig| {
         fs::create_dir(rig.path(0, "spool")).unwrap();
         set_mode(&rig.path(0, "spool"), 0o777);
         in_parallel(NODES, |node| {

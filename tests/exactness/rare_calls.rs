@@ -70,16 +70,9 @@ fn a_chown_that_names_nobody_is_known_for_one_though_the_node_cannot_see_its_cal
     set_mode(&path, 0o6755);
     fchown(&file, None, None).unwrap();
     assert_eq!(mode(), 0o755, "the bits have stayed");
-    set_mode(&path, 0o6755);
-    as_user(OWNER, &[], || fchown(&file, None, None).unwrap());
-    assert_eq!(mode(), 0o755, "the bits have stayed for the owner");
 
-    // The kernel sends the same request before these calls, and for root only if the file has capabilities.
+    // The kernel sends the same request before this call, and for root only if the file has capabilities.
     let allocate = || sys::fallocate(&file, FallocateFlags::empty(), 0, 1);
-    for user in [OWNER, STRANGER] {
-        set_mode(&path, 0o6777);
-        assert_eq!((as_user(user, &[], allocate), mode()), (Ok(()), 0o777), "the fallocate of {user}");
-    }
     let raw_sockets = [0x0200_0001_u32, 1 << 13, 0, 0, 0].map(u32::to_le_bytes).concat();
     set_mode(&path, 0o6755);
     sys::fsetxattr(&file, "security.capability", &raw_sockets, XattrFlags::empty()).unwrap();
@@ -88,14 +81,12 @@ fn a_chown_that_names_nobody_is_known_for_one_though_the_node_cannot_see_its_cal
 
 #[test]
 fn a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its_caller() {
-    known_bug("a-chown-of-nothing-kept-the-set-id-bits", "it was allowed", || {
-        let farm = Farm::new(0);
-        let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
-        node.wait_until_mounted();
-        let file = File::create(node.path("program")).unwrap();
-        set_mode(&node.path("program"), 0o6755);
-        assert!(as_user(STRANGER, &[], || fchown(&file, None, None).is_err()), "it was allowed");
-    });
+    let farm = Farm::new(0);
+    let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
+    node.wait_until_mounted();
+    let file = File::create(node.path("program")).unwrap();
+    set_mode(&node.path("program"), 0o6755);
+    assert!(as_user(STRANGER, &[], || fchown(&file, None, None).is_err()), "it was allowed");
 }
 
 #[test]

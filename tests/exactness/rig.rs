@@ -41,6 +41,13 @@ pub enum Kind {
     Local,
 }
 
+impl Kind {
+    /// Whether callers other than root are let in. A long run adds only these, since any scenario may have such callers.
+    fn serves_others(self) -> bool {
+        !matches!(self, Self::PidNamespace | Self::NoPtrace | Self::NoHandles)
+    }
+}
+
 const KINDS: [Kind; 7] = [
     Kind::Ordinary,
     Kind::OldestKernel,
@@ -126,11 +133,16 @@ pub fn judge_confined(nodes: usize, scenario: impl Fn(&Rig)) {
     judge_on(&[Ordinary, OldestKernel, PidNamespace, Container, NoPtrace], nodes, scenario);
 }
 
+/// The same as [`judge`] for a scenario with several users, and even a short run includes a container.
+pub fn judge_users(nodes: usize, scenario: impl Fn(&Rig)) {
+    judge_on(&[Kind::Ordinary, Kind::OldestKernel, Kind::Container], nodes, scenario);
+}
+
 /// The same on these kinds.
 pub fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
     let is_chosen = |kind: &Kind| match std::env::var("ALLMEND_TEST_KINDS") {
         Ok(names) => names.split(',').any(|name| name == format!("{kind:?}")),
-        Err(_) => is_long() || usual.contains(kind),
+        Err(_) => usual.contains(kind) || is_long() && kind.serves_others(),
     };
     let (mut report, mut is_exact) = (String::new(), true);
     for kind in KINDS.into_iter().filter(is_chosen) {

@@ -6,14 +6,13 @@ use std::os::unix::fs::{MetadataExt, chown};
 use std::path::Path;
 use std::time::Duration;
 
-use allmend_env::known_bug;
 use rustix::fs::{
     self as sys, AtFlags, CWD, FallocateFlags, Gid, Timespec, Timestamps, UTIME_NOW, XattrFlags,
 };
 use rustix::io::{Errno, Result};
 
 use super::rig::{
-    Kind, as_user, become_user, judge_confined, judge_on, read_write, set_mode, stagger, tries,
+    Kind, as_user, become_user, confine, judge_on, judge_users, read_write, set_mode, stagger, tries,
 };
 use crate::common::{Farm, in_parallel};
 
@@ -58,7 +57,7 @@ pub fn make(path: &Path, owner: u32, group: u32, mode: u32) {
 
 /// Node 0 gives a file from `old` to `new` while node 1 has it cached, and `USER` then acts as its owner on node 1.
 fn act_after_chown(old: u32, new: u32) {
-    judge_confined(2, |rig| {
+    judge_users(2, |rig| {
         for round in 0..tries(24, 2400) {
             let ((what, act), thread_name) = (OWNERS_ACTS[round % 8], THREAD_NAMES[round % 3]);
             let [there, here] = [0, 1].map(|node| rig.path(node, round.to_string()));
@@ -95,8 +94,8 @@ fn a_new_owner_is_obeyed_at_once() {
 }
 
 #[test]
-fn a_callers_other_groups_count_wherever_it_runs() {
-    judge_confined(2, |rig| {
+fn a_callers_other_groups_count() {
+    judge_users(2, |rig| {
         fs::create_dir(rig.path(0, "team")).unwrap();
         chown(rig.path(0, "team"), None, Some(TEAM)).unwrap();
         set_mode(&rig.path(0, "team"), 0o770);
@@ -121,70 +120,48 @@ fn a_callers_other_groups_count_wherever_it_runs() {
 }
 
 #[test]
-fn a_caller_outside_its_nodes_container_may_use_a_file_that_is_open_to_several_groups() {
-    judge_on(&[Kind::PidNamespace], 1, |rig| {
-        let path = rig.path(0, "file");
-        make(&path, 0, 7200, 0o640);
-        let team = [[8, 0, 4, 0], TEAM.to_le_bytes(), [16, 0, 4, 0], [255; 4], [32, 0, 0, 0], [255; 4]];
-        let acl = [&OPEN_ACL[..5], &team].concat();
-        sys::setxattr(&path, "system.posix_acl_access", acl.as_flattened(), XattrFlags::empty()).unwrap();
-        rig.check_eq(as_user(USER, &[], || fs::read(&path).is_ok()), false, "a stranger");
-        rig.check_eq(as_user(USER, &[TEAM], || fs::read(&path).is_ok()), true, "a member");
+fn a_node_that_cannot_see_a_caller_lets_in_only_its_own_user() {
+    judge_on(&[Kind::PidNamespace, Kind::NoPtrace, Kind::NoHandles], 1, |rig| {
+        let is_blind = matches!(rig.kind, Kind::PidNamespace | Kind::NoPtrace | Kind::NoHandles);
+        let (root, path) = (rig.path(0, ""), rig.path(0, "file"));
+        set_mode(&root, 0o777);
+        make(&path, USER, USER, 0o666);
+        let handed = read_write(&path);
+        let outcomes = as_user(USER, &[TEAM], || {
+            [
+                sys::open(&path, sys::OFlags::RDONLY, 0.into()).map(drop),
+                sys::open(&root, sys::OFlags::RDONLY, 0.into()).map(drop),
+                sys::mkdir(root.join("dir"), 0o777.into()),
+                sys::access(&root, sys::Access::READ_OK),
+                sys::fchown(&handed, None, None),
+            ]
+        });
+        rig.check_eq(outcomes, [if is_blind { Err(Errno::ACCESS) } else { Ok(()) }; 5], "another user");
+        rig.check_eq(as_user(USER, &[], || rustix::io::write(&handed, b"P")), Ok(1), "a handed descriptor");
+        rig.check_eq(fs::read(&path).unwrap(), b"Pixels".into(), "the node's own user");
     });
 }
 
 #[test]
-fn so_he_may_a_directory_that_another_node_is_busy_in() {
-    judge_on(&[Kind::PidNamespace], 2, |rig| {
-        let dir = rig.path(0, "dir");
-        fs::create_dir(&dir).unwrap();
-        let team = [[8, 0, 7, 0], TEAM.to_le_bytes(), [16, 0, 7, 0], [255; 4], [32, 0, 0, 0], [255; 4]];
-        let acl = [&OPEN_ACL[..5], &team].concat();
-        sys::setxattr(&dir, "system.posix_acl_access", acl.as_flattened(), XattrFlags::empty()).unwrap();
-        for round in 0..20 {
-            let [theirs, ours] = [0, 1].map(|node| rig.path(node, format!("dir/{round}")));
-            File::create(theirs.with_extension("a")).unwrap();
-            fs::create_dir(&theirs).unwrap();
-            let work = || {
-                let exchange = sys::RenameFlags::EXCHANGE;
-                [
-                    fs::write(ours.with_extension("b"), "frame").is_ok(),
-                    sys::renameat_with(CWD, ours.with_extension("a"), CWD, &ours, exchange).is_ok(),
-                    fs::remove_file(&ours).is_ok(),
-                ]
-            };
-            rig.check_eq(as_user(USER, &[], work), [false; 3], "a stranger");
-            rig.check_eq(as_user(USER, &[TEAM], work), [true; 3], "a member");
-        }
-    });
-}
-
-#[test]
-fn a_caller_outside_its_nodes_container_may_act_as_an_owner_by_a_capability() {
-    judge_on(&[Kind::PidNamespace], 1, |rig| {
-        let path = rig.path(0, "file");
-        make(&path, 0, 0, 0o640);
-        rig.check_eq(as_user(USER, &[], || sys::chmod(&path, 0o600.into())), Err(Errno::PERM), "without it");
-        let outcome = in_parallel(1, |_| {
-            rustix::thread::set_keep_capabilities(true).unwrap();
-            become_user(USER, &[]);
-            let mut sets = rustix::thread::capabilities(None).unwrap();
-            sets.effective = rustix::thread::CapabilitySet::FOWNER;
-            rustix::thread::set_capabilities(None, sets).unwrap();
-            sys::chmod(&path, 0o600.into())
-        })[0];
-        if rig.kind == Kind::PidNamespace {
-            known_bug("caller-from-outside-has-no-groups", "not permitted", move || {
-                assert_eq!(outcome, Ok(()))
-            });
-        }
-    });
+fn a_node_that_serves_one_user_says_what_it_lacks() {
+    let farm = Farm::new(1);
+    assert!(!farm.node(0).log().contains("only user"));
+    for (index, kind, lack) in [(1, Kind::NoPtrace, "SYS_PTRACE"), (2, Kind::NoHandles, "DAC_READ_SEARCH")] {
+        let node = farm.spawn(index, |command| confine(kind, command));
+        node.wait_until_mounted();
+        assert!(
+            node.log().contains(&format!("to serve others, a node needs CAP_{lack}\n")),
+            "{}",
+            node.log()
+        );
+    }
+    farm.finish();
 }
 
 /// Either the `chmod` comes first, and the `chown` clears the bit, or it is refused.
 #[test]
 fn a_chmod_that_races_a_chown_never_makes_a_set_user_id_file_of_roots() {
-    judge_confined(2, |rig| {
+    judge_users(2, |rig| {
         for round in 0..tries(100, 10_000) {
             let [there, here] = [0, 1].map(|node| rig.path(node, round.to_string()));
             make(&there, USER, USER, 0o600);
@@ -208,7 +185,7 @@ fn a_chmod_that_races_a_chown_never_makes_a_set_user_id_file_of_roots() {
 
 #[test]
 fn a_sticky_directory_goes_by_a_files_present_owner() {
-    judge_confined(2, |rig| {
+    judge_users(2, |rig| {
         fs::create_dir(rig.path(0, "tmp")).unwrap();
         set_mode(&rig.path(0, "tmp"), 0o1777);
         for round in 0..tries(12, 1200) {
@@ -240,7 +217,7 @@ fn a_strangers_change_of_contents_clears_set_group_id() {
         ("O_TRUNC", |_, path| sys::open(path, sys::OFlags::WRONLY | sys::OFlags::TRUNC, 0.into()).map(drop)),
     ];
     let cases = [(7200, 0o6666, 0o666), (7200, 0o2666, 0o666), (7200, 0o6777, 0o777), (USER, 0o6666, 0o2666)];
-    judge_confined(2, |rig| {
+    judge_users(2, |rig| {
         for (what, change) in changes {
             for (node, (group, mode, expected)) in
                 [0, 1].into_iter().flat_map(|node| cases.map(|it| (node, it)))

@@ -257,6 +257,9 @@ impl Args {
                     .with_context(|| format!("cannot mount on {dir}; that takes root (in a container, --cap-add SYS_ADMIN) or the package fuse3"));
             }
         };
+        if let Some(notice) = allmend_mount::single_user_notice() {
+            tracing::warn!("{notice}");
+        }
         let reporter = Reporter::start(&fs, session.stats_reader());
         if let Some(listener) = metrics {
             tracing::info!("serving metrics at http://{}/metrics", listener.local_addr());

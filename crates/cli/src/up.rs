@@ -252,6 +252,9 @@ impl Farm {
         let (first, last) = (self.mount(0), self.mount(nodes - 1));
         let (first, last) = (first.display(), last.display());
         println!("{nodes} nodes are up, in {took:.1?}: {first} to {last} share the disk at {url}.");
+        if let Some(notice) = allmend_mount::single_user_notice() {
+            println!("Note that {notice}.");
+        }
         println!("Logs are in {dir}/log. In another terminal, try:\n");
         println!("  echo hello > {first}/greeting; cat {last}/greeting");
         if nodes > 1 {

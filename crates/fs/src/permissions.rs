@@ -37,11 +37,6 @@ pub trait Caller {
     /// Whether it surely has `capability` over a file of this owner and group.
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool;
 
-    /// Whether it is known to have these `rights` to a file with just these `permissions`, for reasons that cannot be told.
-    fn was_allowed(&self, _permissions: &Permissions, _rights: u32) -> bool {
-        false
-    }
-
     /// Whether the call may remove or replace the directory `victim`, or else rename onto a name that is free. A
     /// kernel marks as dead the directory that it has looked up, so that one must be the one to go.
     fn may_remove(&self, _victim: Option<FileId>) -> bool {
@@ -119,7 +114,6 @@ impl Permissions {
         let only_looks = if is_directory { rights & WRITE == 0 } else { rights == READ };
         let is_runnable = is_directory || rights & EXECUTE == 0 || self.mode & 0o111 != 0;
         let is_allowed = self.grants(caller, rights)
-            || caller.was_allowed(self, rights)
             || only_looks && self.yields_to(caller, Capability::DacReadSearch)
             || is_runnable && self.yields_to(caller, Capability::DacOverride);
         if is_allowed { Ok(()) } else { Err(Error::Denied) }
@@ -201,41 +195,25 @@ impl Permissions {
         self.mode & libc::S_ISGID != 0 && self.mode & libc::S_IXGRP != 0
     }
 
-    /// What must be true of the other groups of a user, if the mode and the ACL give him the `rights`: those that he is
-    /// in, and those that he is not. Where any of several groups would do, that shows nothing.
-    pub fn memberships_needed(&self, uid: u32, gid: u32, rights: u32) -> Vec<(u32, bool)> {
-        let Ok(groups) = self.deciding_groups(uid, rights) else { return Vec::new() };
-        let sufficing = Vec::from_iter(groups.iter().filter(|(_, suffices)| *suffices).map(|(it, _)| *it));
-        match (&sufficing[..], self.mode & rights == rights) {
-            ([], true) => groups.into_iter().map(|(group, _)| (group, false)).collect(),
-            (&[only], false) if only != gid => vec![(only, true)],
-            _ => Vec::new(),
-        }
-    }
-
     /// Whether the mode and the ACL give `caller` the `rights`, without regard to its capabilities.
     fn grants(&self, caller: &dyn Caller, rights: u32) -> bool {
-        match self.deciding_groups(caller.uid(), rights) {
-            Ok(groups) => grants_by_group(caller, &groups, self.mode & rights == rights),
-            Err(verdict) => verdict,
-        }
-    }
-
-    /// The groups that are named, and whether each has the `rights`. Or the verdict, if the user alone decides it.
-    fn deciding_groups(&self, uid: u32, rights: u32) -> std::result::Result<Vec<(u32, bool)>, bool> {
         let suffices = |bits: u32| bits & rights == rights;
-        if uid == self.uid {
-            return Err(suffices(self.mode >> 6));
+        if caller.uid() == self.uid {
+            return suffices(self.mode >> 6);
         }
+        let by_group = |groups: &[(u32, bool)]| grants_by_group(caller, groups, suffices(self.mode));
         // Like `acl_permission_check`, this ignores an ACL whose mask is empty.
         let mask = self.mode >> 3 & 7;
         let acl = match self.acl.as_deref().filter(|_| mask != 0).map(Acl::parse) {
-            None => return Ok(vec![(self.gid, suffices(mask))]),
-            Some(acl) => acl.or(Err(false))?,
+            None => return by_group(&[(self.gid, suffices(mask))]),
+            Some(Err(_)) => return false,
+            Some(Ok(acl)) => acl,
         };
-        match acl.of_user(uid) {
-            Some(bits) => Err(suffices(bits & mask)),
-            None => Ok(acl.of_groups(self.gid).map(|(gid, bits)| (gid, suffices(bits & mask))).collect()),
+        match acl.of_user(caller.uid()) {
+            Some(bits) => suffices(bits & mask),
+            None => by_group(&Vec::from_iter(
+                acl.of_groups(self.gid).map(|(gid, bits)| (gid, suffices(bits & mask))),
+            )),
         }
     }
 }
@@ -307,14 +285,6 @@ mod tests {
     fn a_caller_whose_groups_are_unknown_gets_only_what_it_would_get_either_way() {
         let may_read = |mode| file(mode).check(&Unseen, READ).is_ok();
         assert_eq!([0o644, 0o640, 0o604].map(may_read), [true, false, false]);
-    }
-
-    #[test]
-    fn a_right_shows_a_membership_only_if_nothing_else_explains_it() {
-        let needed = |mode, user: User| file(mode).memberships_needed(user.uid, user.gid, READ);
-        assert_eq!(needed(0o640, STRANGER), [(MEMBER.gid, true)]);
-        assert_eq!(needed(0o604, STRANGER), [(MEMBER.gid, false)]);
-        assert!([needed(0o644, STRANGER), needed(0o640, OWNER), needed(0o600, STRANGER)].concat().is_empty());
     }
 
     #[test]

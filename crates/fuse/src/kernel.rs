@@ -51,6 +51,11 @@ pub trait Kernel {
         true
     }
 
+    /// False for a caller outside the node's PID namespace, whose credentials cannot be read, unless it is the node's own user.
+    fn serves(&self, _thread: u32, _uid: u32) -> bool {
+        true
+    }
+
     /// The credentials of `thread`, which is waiting for a reply and has called itself this user and group.
     /// `None` if they cannot be learned.
     fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials>;

@@ -15,6 +15,7 @@ mod session;
 mod threads;
 mod watchdog;
 
+pub use callers::audience::single_user_notice;
 pub use mountpoint::{Mount, MountTable, clear_dead, is_dead};
 pub use session::{Ending, Session};
 

@@ -103,7 +103,7 @@ impl Attributes {
         let old = self.told.replace(new);
         if rights_in(&new) != rights_in(&old) {
             self.rights.are_behind.set(true);
-            self.rights.last_change.set(Some((now(), old.gid)));
+            self.rights.last_change.set(Some(now()));
         }
         new != old
     }
@@ -330,7 +330,7 @@ impl Cache {
         let old = inode.attributes.told.replace(new);
         if rights_in(&old) != rights_in(&new) {
             inode.attributes.rights.on_their_way.replace(Some(self.receipts.expect(thread)));
-            inode.attributes.rights.last_change.set(Some((now(), old.gid)));
+            inode.attributes.rights.last_change.set(Some(now()));
         }
         inode.attributes.unsettle();
         match attr.kind {

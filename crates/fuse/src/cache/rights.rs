@@ -52,8 +52,8 @@ pub struct StoredRights {
     pub(super) are_behind: Cell<bool>,
     /// The last reply with new ones that the kernel is sure to store.
     pub(super) on_their_way: RefCell<Option<Rc<Receipt>>>,
-    /// When the kernel was last told new ones, and the group that it had until then.
-    pub last_change: Cell<Option<(Instant, u32)>>,
+    /// When the kernel was last told new ones.
+    pub last_change: Cell<Option<Instant>>,
     /// The access ACL that it was last told.
     pub acl: RefCell<Option<Bytes>>,
     /// Whether the file's capabilities have been removed since the last `SETATTR`.

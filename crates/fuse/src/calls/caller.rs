@@ -3,15 +3,13 @@
 //! A request names only a user and one group. Further groups and capabilities are looked up when they decide
 //! something, once for each request. They are never remembered, since a thread may change them at any time.
 //!
-//! A thread outside our PID namespace cannot be looked up. But the kernel has let its call through, and that often
-//! shows what its groups are. Where it does not, that verdict stands for as long as the file's permissions do.
+//! A thread outside our PID namespace cannot be looked up, so it is served only if it is of the node's own user.
 
 use std::cell::OnceCell;
 
-use allmend_fs::{ANY_GROUP, Caller, Capability, EXECUTE, FileId, Permissions, READ, WRITE};
+use allmend_fs::{ANY_GROUP, Caller, Capability, FileId};
 
 use super::Adapter;
-use crate::cache::inodes::Inode;
 use crate::kernel::{Credentials, Kernel};
 use crate::protocol::abi::{InHeader, Opcode};
 use crate::protocol::request::Request;
@@ -20,10 +18,6 @@ pub struct Sender<'a> {
     kernel: &'a dyn Kernel,
     header: InHeader,
     credentials: OnceCell<Option<Credentials>>,
-    /// The groups that the kernel's checks have shown it to be in, or not to be in.
-    memberships: Vec<(u32, bool)>,
-    /// The rights that those checks have allowed it, and by which permissions.
-    verdicts: Vec<(u32, Permissions)>,
     /// Whether it has `CAP_FSETID`, if the request says so.
     pub keeps_set_id: Option<bool>,
     /// The directories of which the kernel may mark one dead if the call succeeds.
@@ -38,44 +32,6 @@ impl Sender<'_> {
 
     pub fn thread(&self) -> u32 {
         self.header.thread
-    }
-
-    /// Root passes every check, so that shows nothing.
-    fn is_unseen_user(&self) -> bool {
-        self.header.thread == 0 && self.header.uid != 0
-    }
-
-    /// Notes that the kernel has allowed it these `rights` to `inode`, before it sent the request.
-    pub fn has_passed(&mut self, inode: &Inode, rights: u32) {
-        let (told, stored) = (inode.attributes.told(), &inode.attributes.rights);
-        if self.is_unseen_user() && !stored.may_differ() {
-            let judged_by = Permissions {
-                mode: told.mode,
-                uid: told.uid,
-                gid: told.gid,
-                acl: stored.acl.borrow().clone(),
-            };
-            self.memberships.extend(judged_by.memberships_needed(self.header.uid, self.header.gid, rights));
-            // The kernel may have read a mode whose ACL has since been removed, and then found none.
-            if judged_by.acl.is_some() || stored.last_change.get().is_none() {
-                self.verdicts.push((rights, judged_by));
-            }
-        }
-    }
-
-    /// Notes that the kernel has let it give `inode` this `group`, and leave it set-group-ID (`setattr_prepare`).
-    pub fn has_changed(&mut self, inode: &Inode, group: Option<u32>, is_set_gid: bool) {
-        let (present, stored) = (inode.attributes.told().gid, &inode.attributes.rights);
-        if !self.is_unseen_user() || stored.may_differ() {
-            return;
-        }
-        // The kernel may have gone by the group from before the last change.
-        let former = stored.last_change.get().map_or(present, |(_, gid)| gid);
-        let shown = match group {
-            Some(group) => (group != present && group != former).then_some(group),
-            None => (is_set_gid && former == present).then_some(present),
-        };
-        self.memberships.extend(shown.map(|group| (group, true)));
     }
 
     fn credentials(&self) -> Option<&Credentials> {
@@ -93,12 +49,7 @@ impl Caller for Sender<'_> {
         if gid == self.header.gid {
             return Some(true);
         }
-        let shown = || self.memberships.iter().find(|(group, _)| *group == gid).map(|(_, is_in)| *is_in);
-        self.credentials().map(|known| known.groups.contains(&gid)).or_else(shown)
-    }
-
-    fn was_allowed(&self, permissions: &Permissions, rights: u32) -> bool {
-        self.verdicts.iter().any(|(allowed, judged_by)| rights & !allowed == 0 && judged_by == permissions)
+        self.credentials().map(|known| known.groups.contains(&gid))
     }
 
     fn may_remove(&self, victim: Option<FileId>) -> bool {
@@ -126,37 +77,21 @@ impl Caller for Sender<'_> {
 
 impl Adapter {
     pub(super) fn sender(&self, request: &Request) -> Sender<'_> {
-        let mut sender = Sender {
+        Sender {
             kernel: &*self.cache.kernel,
             header: request.header,
             credentials: OnceCell::new(),
-            memberships: Vec::new(),
-            verdicts: Vec::new(),
             keeps_set_id: None,
             doomed: Vec::new(),
-        };
-        let rights = match request.opcode() {
-            Some(Opcode::Lookup) => EXECUTE,
-            Some(Opcode::Opendir) => READ,
-            Some(
-                Opcode::Create
-                | Opcode::Tmpfile
-                | Opcode::Mknod
-                | Opcode::Mkdir
-                | Opcode::Symlink
-                | Opcode::Link
-                | Opcode::Unlink
-                | Opcode::Rmdir
-                | Opcode::Rename
-                | Opcode::Rename2,
-            ) => WRITE | EXECUTE,
-            _ => 0,
-        };
-        if sender.is_unseen_user()
-            && let Ok(inode) = self.inode(request.inode())
-        {
-            sender.has_passed(&inode, rights);
         }
-        sender
+    }
+
+    /// Whether `request` is refused because the node does not serve its sender. As on a mount without `allow_other`, such
+    /// a caller may still use a descriptor that it was handed. Those requests are also the ones that may name no sender.
+    pub(super) fn shuts_out(&self, opcode: Opcode, request: &Request) -> bool {
+        use Opcode::*;
+        !self.cache.kernel.serves(request.header.thread, request.header.uid)
+            && !matches!(opcode, Read | Write | Readdir | Lseek | Fallocate | Getlk | Setlk | Setlkw)
+            && !matches!(opcode, Flush | Fsync | Fsyncdir | Syncfs | Release | Releasedir | Statfs)
     }
 }

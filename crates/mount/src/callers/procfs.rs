@@ -14,9 +14,9 @@ use allmend_env::{Instant, now, sleep, timeout};
 use allmend_fuse::{Credentials, Sight, WAIT_FOR_UNSEEN};
 use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process};
+use rustix::process::{Pid, geteuid, test_kill_process};
 
-use crate::mountpoint::{propagates, serves_others};
+use crate::mountpoint::propagates;
 use crate::threads::spawn_blocking;
 
 /// The inode number of the PID namespace that has every process (`PROC_PID_INIT_INO`).
@@ -28,6 +28,7 @@ const KILLED_POLL: Duration = Duration::from_millis(200);
 
 /// A `/proc` that shows our callers.
 pub struct Procfs {
+    own_uid: u32,
     own_uid_map: Vec<u8>,
 }
 
@@ -40,7 +41,6 @@ impl Procfs {
         let sees_all = std::fs::metadata("/proc/self/ns/pid").is_ok_and(|it| it.ino() == FIRST_PID_NAMESPACE);
         let obstacle = match () {
             () if !is_ours => "/proc is not that of its PID namespace",
-            () if serves_others() && read(1, "status").is_none() => "/proc hides other users' processes",
             () if !sees_all && propagates(dir)? => "its mount would propagate out of its PID namespace",
             () => "",
         };
@@ -50,7 +50,12 @@ impl Procfs {
                  or mount it on a private mount for programs in its own"
             )));
         }
-        Ok(Self { own_uid_map: read("self", "uid_map").unwrap_or_default() })
+        Ok(Self { own_uid: geteuid().as_raw(), own_uid_map: read("self", "uid_map").unwrap_or_default() })
+    }
+
+    /// See [`Kernel::serves`](allmend_fuse::Kernel::serves).
+    pub fn serves(&self, thread: u32, uid: u32) -> bool {
+        thread != 0 || uid == self.own_uid
     }
 
     /// See [`Kernel::credentials`](allmend_fuse::Kernel::credentials).

@@ -140,6 +140,10 @@ impl Kernel for Device {
         !events(self.fd.get_ref()).contains(PollFlags::ERR)
     }
 
+    fn serves(&self, thread: u32, uid: u32) -> bool {
+        self.procfs.serves(thread, uid)
+    }
+
     fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
         self.procfs.credentials(thread, uid, gid)
     }

@@ -29,6 +29,7 @@ use rustix::process::{getegid, geteuid};
 pub use self::connection::Connection;
 pub use self::table::{Mount, MountTable};
 use crate::Options;
+use crate::callers::audience::serves_others;
 use crate::mountpoint::seal::{seal, unseal};
 
 /// How long the kernel may take to free a file system that has been unmounted.
@@ -147,12 +148,6 @@ impl Drop for Mountpoint {
     }
 }
 
-/// Whether other users than ours will be let into the mount.
-pub fn serves_others() -> bool {
-    let configuration = || std::fs::read_to_string("/etc/fuse.conf").unwrap_or_default();
-    geteuid().is_root() || configuration().lines().any(|line| line.trim() == "user_allow_other")
-}
-
 /// Whether a mount on `path` would also appear in other mount namespaces.
 pub fn propagates(path: &Path) -> io::Result<bool> {
     Ok(MountTable::read()?.containing(path)?.is_some_and(Mount::is_shared))
@@ -220,9 +215,10 @@ fn mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {
 fn open_device() -> io::Result<(OwnedFd, String)> {
     let device = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
     let settings = format!(
-        "fd={},rootmode=40000,user_id=0,group_id={},allow_other",
+        "fd={},rootmode=40000,user_id=0,group_id={}{}",
         device.as_raw_fd(),
         getegid().as_raw(),
+        if serves_others() { ",allow_other" } else { "" },
     );
     Ok((device, settings))
 }
@@ -281,10 +277,9 @@ fn mount_directly(path: &Path, options: &Options) -> io::Result<OwnedFd> {
 
 fn mount_with_helper(path: &Path, options: &Options) -> io::Result<OwnedFd> {
     let settings = format!(
-        "{},noatime,subtype=allmend,fsname={}{}",
+        "{},noatime,subtype=allmend,fsname={}",
         if options.read_only { "ro" } else { "rw" },
         options.source.replace([',', '\\'], "_"),
-        if serves_others() { ",allow_other" } else { "" },
     );
     // The helper sends the mounted device back over a socket, here its standard input.
     let (ours, theirs) = UnixStream::pair()?;
