@@ -1,7 +1,5 @@
 # A node that left uncovered its mount point to running jobs
 
-Open for a job that has nothing open on the mount, outside systemd.
-
 ## How it showed
 
 A node got `SIGTERM` while its mount was in use. A job then saved a frame by its full path, and the frame landed on the local disk.
@@ -22,10 +20,22 @@ So does one whose mount lies on the root of another, as in a container: the flag
 A job that holds nothing on the mount, or no longer, is not noticed, as by the `umount` of any file system. Only a flag that stays can stop it, and then the directory
 cannot be removed. The systemd unit sets such a flag.
 
+So does `--seal`, which the helper for `/etc/fstab` always gives. There were three moments at which to set it:
+
+| when | outcome |
+|---|---|
+| At the mount, for good, as the unit does | `umount` would leave a directory that nobody can use, unlike any other file system. |
+| At the mount, lifted by the node after a `umount` | `umount` can return before the node has acted, so `umount; rmdir` would race. A dead node lifts nothing. |
+| Just before the node unmounts by itself, lifted by the next mount | Chosen. A `umount` never meets the flag. |
+
+That leaves a machine that boots with its disk away. So `--seal` also sets the flag as the node starts, and a failed mount leaves it. It does so only to an empty directory, or a mistyped `mount` could freeze `/home`.
+It is not the default of `allmend mount`, since scripts that stop a node and remove its directory would break.
+
 ## Test
 
 `a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory` and `the_bare_directory_can_be_removed_once…`, in `tests/commands/mounting.rs`,
-and the two that use `with_a_spare_directory`. For the rest, `a_job_that_has_nothing_open_saves_nothing_in_the_bare_directory` there.
+and the two that use `with_a_spare_directory`. For the rest, `a_job_that_has_nothing_open_saves_nothing_in_the_bare_directory` there,
+and `the_directory_of_a_line_in_fstab_is_sealed…` and the test after it, in `tests/commands/installing.rs`.
 
 ## Cost
 

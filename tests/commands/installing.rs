@@ -75,6 +75,33 @@ fn mount_fails_with_the_reason_if_an_option_is_wrong_or_the_node_cannot_start() 
 }
 
 #[test]
+fn the_directory_of_a_line_in_fstab_is_sealed_when_its_node_is_stopped_and_open_after_umount() {
+    let (farm, _) = volume();
+    let script = r#"left() { until [ $(grep -c 'left the cluster' log/helper) = $1 ]; do sleep 0.05; done; }
+        kill $(grep -slx allmend /proc/[0-9]*/comm | cut -d/ -f3); left 1
+        refused mnt/0/frame touch mnt/0/frame
+        mount --fstab fstab "$PWD/mnt/0"; touch mnt/0/frame
+        umount mnt/0; rmdir mnt/0; left 2"#;
+    mount_from_fstab(&farm, &farm.url(), "defaults", script).expect_success();
+    farm.finish();
+}
+
+#[test]
+fn a_line_in_fstab_that_fails_to_mount_keeps_jobs_out_of_its_directory_unless_that_has_files() {
+    let (farm, dir) = volume();
+    if farm.shell("chattr +i 0 && chattr -i 0 && echo can || true") != "can\n" {
+        return allmend_env::skipped("no directory can be made immutable here");
+    }
+    let fail =
+        || mount_from_fstab(&farm, "iscsi://127.0.0.1:1", "defaults", "").expect_refusal("127.0.0.1:1");
+    fs::write(dir.join("notes"), "mine").unwrap();
+    fail();
+    fs::remove_file(dir.join("notes")).unwrap();
+    fail();
+    assert!(fs::write(dir.join("frame"), "pixels").is_err(), "a closed frame lies beside the volume");
+}
+
+#[test]
 fn a_line_in_fstab_can_mount_one_directory_read_only() {
     let (farm, _) = volume();
     let other = farm.mount(1);

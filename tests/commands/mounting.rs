@@ -131,12 +131,11 @@ fn a_mount_keeps_the_immutable_flag_that_an_administrator_has_set_since_the_last
 
 #[test]
 fn a_job_that_has_nothing_open_saves_nothing_in_the_bare_directory() {
-    allmend_env::known_race("leaving-uncovers-the-bare-directory", "beside the volume", || {
-        let farm = Farm::new(1);
-        let frame = farm.path(0, "frame");
-        farm.node(0).leave();
-        assert!(fs::write(frame, "pixels").is_err(), "a closed frame lies beside the volume");
-    });
+    let farm = Farm::with(1, Setup { mount_options: vec!["--seal"], ..Setup::default() });
+    let frame = farm.path(0, "frame");
+    farm.node(0).leave();
+    assert!(fs::write(frame, "pixels").is_err(), "a closed frame lies beside the volume");
+    farm.finish();
 }
 
 #[test]

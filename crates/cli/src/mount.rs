@@ -79,6 +79,13 @@ pub struct Args {
     // Turn it on where frames are only viewed or backed up. It has no entry in the journal.
     #[arg(long, alias = "ro")]
     read_only: bool,
+    /// Keep jobs out of the bare directory before the mount and after a stop by a signal, by making it
+    /// immutable. `umount` leaves it open. A mount from /etc/fstab always does this.
+    // It keeps frames from landing on the local disk; there is nothing to measure. Off, since a script that clears up
+    // would need `chattr -i` before `rmdir`. Turn it on wherever jobs run while nodes are restarted. See
+    // `journal/bugs/leaving-uncovers-the-bare-directory.md`.
+    #[arg(long)]
+    seal: bool,
     /// Show only this directory of the volume. The path starts at the volume's root, and may have no symbolic link.
     // It hides the rest of the volume from jobs; nothing was measured. Off, since paths then differ between
     // machines. Turn it on where a machine works on one project. It has no entry in the journal.
@@ -136,11 +143,23 @@ pub fn run(args: Args) -> Result<ExitCode> {
     raise_file_limit();
     raise_priority();
     check(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
+    if args.seal && !allmend_mount::is_dead(&args.dir) {
+        seal(&args.dir);
+    }
     if args.count_waits {
         allmend_env::critical_path::enable();
     }
     allmend_env::block_on(args.serve())?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn seal(dir: &Path) {
+    let shown = dir.display();
+    match allmend_mount::seal_if_empty(dir) {
+        Ok(true) => tracing::info!("{shown} is immutable until a mount succeeds; `chattr -i` undoes that"),
+        Ok(false) => {}
+        Err(error) => tracing::warn!("cannot make {shown} immutable, so jobs can write to it now: {error}"),
+    }
 }
 
 /// Finds what the mount would fail on later. That spares the cluster a node that joins only to leave.
@@ -242,6 +261,7 @@ impl Args {
         };
         let options = allmend_mount::Options {
             read_only: self.read_only,
+            seals: self.seal,
             root: Some(root),
             birth_times: self.birth_times,
             source: url.to_string(),

@@ -30,6 +30,7 @@ In /etc/fstab:
   iscsi://san1:3260  /mnt/farm  allmend  _netdev,chap-file=/etc/allmend/chap  0 0
 
 mount(8) drops the options suid and dev, so write allow-suid and allow-dev.
+If the mount fails, or its node is stopped by a signal, the bare directory is immutable until the next mount.
 A node that is fenced stays down until it is mounted again. The systemd unit allmend@.service does that.";
 
 /// What `mount` takes to mean that the mount failed.
@@ -158,6 +159,8 @@ impl Args {
                 flags.retain(|flag| !allowances.contains(&flag.as_str()));
             }
         }
+        flags.retain(|flag| flag != "--seal");
+        flags.push("--seal".into());
         Ok((flags, log))
     }
 

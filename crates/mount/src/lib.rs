@@ -16,7 +16,7 @@ mod threads;
 mod watchdog;
 
 pub use callers::audience::single_user_notice;
-pub use mountpoint::{Mount, MountTable, clear_dead, is_dead};
+pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_if_empty};
 pub use session::{Ending, Session};
 
 /// How to mount.
@@ -32,6 +32,8 @@ pub struct Options {
     pub devices: bool,
     /// Whether this machine's programs are kept from changing anything.
     pub read_only: bool,
+    /// Whether a node that unmounts by itself leaves the bare directory immutable until the next mount, in use or not.
+    pub seals: bool,
     /// The directory of the volume to show, if not its root.
     pub root: Option<allmend_fs::FileId>,
     /// Whether `statx` gives the time of birth. The kernel then makes a further request in most calls that ask for it.

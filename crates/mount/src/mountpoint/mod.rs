@@ -30,7 +30,7 @@ pub use self::connection::Connection;
 pub use self::table::{Mount, MountTable};
 use crate::Options;
 use crate::callers::audience::serves_others;
-use crate::mountpoint::seal::{seal, unseal};
+use crate::mountpoint::seal::{seal, seal_while, unseal};
 
 /// How long the kernel may take to free a file system that has been unmounted.
 const FREEING_MAX: std::time::Duration = std::time::Duration::from_secs(5);
@@ -45,6 +45,8 @@ pub struct Mountpoint {
     id: u64,
     /// It has taken a dead mount's place and has not served yet. If it is dropped now, it stays, dead in turn.
     stays: bool,
+    /// See [`Options::seals`].
+    seals: bool,
 }
 
 impl Mountpoint {
@@ -65,7 +67,10 @@ impl Mountpoint {
         let device = if replaces { replace_dead(&path, options)? } else { mount(&path, options)? };
         let (connection, id) = mount_at(&path)?;
         unseal(&path);
-        Ok((Self { connection, bdi: bdi_of(connection), id, path, stays: replaces }, device))
+        Ok((
+            Self { connection, bdi: bdi_of(connection), id, path, stays: replaces, seals: options.seals },
+            device,
+        ))
     }
 
     /// Says that the mount is ready to serve.
@@ -121,15 +126,18 @@ impl Mountpoint {
 
     /// Takes the mount out of the directory tree, unless that would let its programs write to the bare directory.
     pub fn detach(&self) -> io::Result<()> {
-        if !self.is_attached() || unmount_unless_busy(&self.path).is_ok() {
+        if !self.is_attached() || !self.seals && unmount_unless_busy(&self.path).is_ok() {
             return Ok(());
         }
         if covers(&self.path, |_| true)? {
             return Err(io::Error::other("it is the root of another mount"));
         }
+        if self.seals {
+            return seal(&self.path).and_then(|()| unmount(&self.path));
+        }
         let bdi = self.bdi.ok_or_else(|| io::Error::other("/sys/class/bdi does not show it"))?;
         let entry = std::ffi::CString::new(self.connection.bdi_path())?;
-        seal(&self.path, bdi, || rustix::fs::stat(&*entry).is_ok_and(|it| it.st_ino == bdi))?;
+        seal_while(&self.path, bdi, || rustix::fs::stat(&*entry).is_ok_and(|it| it.st_ino == bdi))?;
         unmount(&self.path)
     }
 }
@@ -140,8 +148,8 @@ impl Drop for Mountpoint {
             && let Err(error) = self.detach()
         {
             tracing::warn!(
-                "cannot unmount {}: it is in use, and the directory beneath cannot be made immutable ({error}); every \
-                 call there fails until it is unmounted or mounted again",
+                "cannot unmount {}: jobs may still use it, and the directory beneath cannot be made immutable \
+                 ({error}); every call there fails until it is unmounted or mounted again",
                 self.path.display()
             );
         }
@@ -157,6 +165,18 @@ pub fn propagates(path: &Path) -> io::Result<bool> {
 pub fn is_dead(path: &Path) -> bool {
     // Unlike `stat`, `statfs` is never answered from a cache.
     matches!(rustix::fs::statfs(path), Err(Errno::NOTCONN | Errno::CONNABORTED))
+}
+
+/// Keeps jobs out of the bare directory at `path` until a node has mounted there. Returns whether it is sealed.
+///
+/// One that has files is left alone: it may have been named by mistake, and the seal outlasts a mount that fails.
+pub fn seal_if_empty(path: &Path) -> io::Result<bool> {
+    let path = path.canonicalize()?;
+    let is_bare = MountTable::read()?.containing(&path)?.is_none_or(|mount| mount.dir() != path);
+    if !is_bare || path.read_dir()?.next().is_some() {
+        return Ok(false);
+    }
+    seal(&path).map(|()| true)
 }
 
 /// Detaches whatever mounts at `path` have lost their process, and leaves a directory that can be removed.
@@ -191,6 +211,9 @@ fn replace_dead(path: &Path, options: &Options) -> io::Result<OwnedFd> {
             Ok(device) => return unmount(path).map(|()| device),
             Err(error) => tracing::info!("{} will be bare for an instant: {error}", path.display()),
         }
+    }
+    if options.seals {
+        _ = seal(path).inspect_err(|error| tracing::warn!("cannot seal {}: {error}", path.display()));
     }
     unmount(path)?;
     mount(path, options)

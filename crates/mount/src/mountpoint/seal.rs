@@ -1,9 +1,11 @@
 //! Keeps jobs that outlive a leave from writing into the directory that the mount has covered.
 //!
-//! The directory is made immutable, which binds root too and lets anything be mounted there. Since it then cannot be
-//! removed either, a process stays behind to lift the seal once the last job has let go of the mount. If that process is
-//! killed, the next mount lifts it. An extended attribute tells our seal from an administrator's `chattr +i`. If he
-//! sets the flag over ours, the directory's time of change shows it, and the flag is his from then on.
+//! The directory is made immutable, which binds root too and lets anything be mounted there. The next mount lifts the
+//! seal. Until then the directory cannot be removed either, so one that is meant only for the jobs that hold the old mount
+//! is lifted by a process that stays behind for them.
+//!
+//! An extended attribute tells our seal from an administrator's `chattr +i`. If he sets the flag over ours,
+//! the directory's time of change shows it, and the flag is his from then on.
 
 #![allow(unsafe_code)]
 
@@ -30,7 +32,7 @@ const SEALING_MAX: Duration = Duration::from_secs(1);
 #[derive(Clone, Copy, PartialEq, Eq, FromBytes, IntoBytes, Immutable)]
 #[repr(C)]
 struct Mark {
-    /// A number that no other mount has had since the machine started.
+    /// A number that no other mount has had since the machine started, or zero if only the next mount lifts it.
     owner: u64,
     /// The flag was set before this many nanoseconds since 1970.
     set_by: u64,
@@ -48,28 +50,39 @@ impl Mark {
     }
 }
 
-/// Seals the directory under the mount at `path` for as long as `is_needed`, which may make only plain system calls.
-pub fn seal(path: &Path, owner: u64, is_needed: impl Fn() -> bool) -> io::Result<()> {
+/// Seals the directory at `path`, or under the mount there, until the next mount.
+pub fn seal(path: &Path) -> io::Result<()> {
+    set_flag(beneath(path)?.as_fd(), 0).map(drop)
+}
+
+/// The same for as long as `is_needed`, which may make only plain system calls.
+pub fn seal_while(path: &Path, owner: u64, is_needed: impl Fn() -> bool) -> io::Result<()> {
     let dir = beneath(path)?;
-    let flags = ioctl_getflags(&dir)?;
-    if flags.contains(IFlags::IMMUTABLE) {
-        return Ok(());
-    }
-    let set_by = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + SEALING_MAX;
-    let mark = Mark { owner, set_by: set_by.as_nanos() as u64 };
-    fsetxattr(&dir, MARK, mark.as_bytes(), XattrFlags::empty())?;
-    let set = ioctl_setflags(&dir, flags | IFlags::IMMUTABLE)
-        .and_then(|()| mark.is_last_change_of(dir.as_fd()).then_some(()).ok_or(rustix::io::Errno::TIMEDOUT))
-        .map_err(io::Error::from);
+    let Some(mark) = set_flag(dir.as_fd(), owner)? else { return Ok(()) };
     // SAFETY: the child makes only async-signal-safe calls and never returns.
-    let guarded = set.and_then(|()| match unsafe { libc::fork() } {
+    let guarded = match unsafe { libc::fork() } {
         0 => guard(dir.as_fd(), mark, is_needed),
         -1 => Err(io::Error::last_os_error()),
         _ => Ok(()),
-    });
+    };
     guarded.inspect_err(|_| lift(dir.as_fd()))?;
     tracing::warn!("{} is in use, so it stays immutable until its programs have let go", path.display());
     Ok(())
+}
+
+/// Makes `dir` immutable, and marks that as ours. `None` if it was so already.
+fn set_flag(dir: BorrowedFd<'_>, owner: u64) -> io::Result<Option<Mark>> {
+    let flags = ioctl_getflags(dir)?;
+    if flags.contains(IFlags::IMMUTABLE) {
+        return Ok(None);
+    }
+    let set_by = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + SEALING_MAX;
+    let mark = Mark { owner, set_by: set_by.as_nanos() as u64 };
+    fsetxattr(dir, MARK, mark.as_bytes(), XattrFlags::empty())?;
+    ioctl_setflags(dir, flags | IFlags::IMMUTABLE)
+        .and_then(|()| mark.is_last_change_of(dir).then_some(()).ok_or(rustix::io::Errno::TIMEDOUT))
+        .inspect_err(|_| lift(dir))?;
+    Ok(Some(mark))
 }
 
 /// Lifts the seal that an earlier node has left on the directory at `path`, or under the mount there.
