@@ -13,10 +13,12 @@ In a trial of [the kernel's checks](kernel-allows-without-asking.md), 23 of 32,3
 If the mode has just changed and there is no ACL, a check is given the ACL that says what the present mode does. A program that reads the attribute is still told that there is none.
 The two send the same request, so the node looks at the caller's system call. Where it may not, the race remains, and the node's own check still refuses what it must.
 
+At first "just" meant 0.2 s, so a thread that was kept off the processor for longer still went by the old mode. Now each thread is in doubt until its first request for the ACL after the change, however late that comes.
+
 ## Test
 
 `a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other`, in `tests/exactness/unasked.rs`.
 
 ## Cost
 
-A look into `/proc` for each request for an ACL, for 0.2 s after a change of mode.
+A look into `/proc` for each thread's first request for the ACL, while the kernel keeps an inode whose mode another node has changed.

@@ -15,11 +15,12 @@ static long sys(long number, long a, long b, long c, long d, long e, long f) {
     return result;
 }
 
-enum { EXIT = 1, READ = 3, MSYNC = 144, READV = 145, PREAD = 180, MMAP = 192, PREADV = 333, PWRITEV2 = 379 };
+enum { EXIT = 1, READ = 3, MSYNC = 144, READV = 145, PREAD = 180, MMAP = 192, FCHOWN = 207, PREADV = 333, PWRITEV2 = 379 };
 enum { PAGE = 4096, READ_AND_WRITE = 3, SHARED = 1, MS_SYNC = 4, RWF_APPEND = 16 };
 
 static int work(void) {
     if (CALL == EXIT) return 1;
+    if (CALL == FCHOWN) return sys(CALL, 0, -1, -1, 0, 0, 0) == 0;
     if (CALL == PWRITEV2) {
         long part[] = {(long)"here", 4};
         return sys(CALL, 1, (long)part, 1, 0, 0, RWF_APPEND) == 4;

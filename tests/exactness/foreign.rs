@@ -8,7 +8,7 @@ use super::rig::PAGE;
 use crate::common::{Farm, Node, Process, wait_until};
 
 /// Builds `foreign.c` for so many `bits`, as `job` on node 1. False if this machine cannot run it.
-fn build(farm: &Farm, bits: u32, call: &str) -> bool {
+pub fn build(farm: &Farm, bits: u32, call: &str) -> bool {
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/exactness/foreign.c");
     let build = |call| {
         format!(

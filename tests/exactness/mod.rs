@@ -17,6 +17,7 @@ mod lock_waits;
 mod mappings;
 mod names;
 mod one_inode;
+mod privileges;
 mod rare_calls;
 mod rig;
 mod rights;

@@ -283,3 +283,25 @@ fn an_open_file_is_judged_by_its_new_mode_though_its_lock_is_slow_to_come() {
     }
     farm.finish();
 }
+
+#[test]
+fn a_check_of_an_open_file_waits_until_the_kernel_has_its_new_mode() {
+    let farm = Farm::new(2);
+    let (node, path) = (farm.node(1), farm.path(1, "file"));
+    make(&farm.path(0, "file"), 0, 0, 0o604);
+    let open = File::open(&path).unwrap();
+    open.metadata().unwrap();
+    set_mode(&farm.path(0, "file"), 0o600);
+    node.set_failpoints("fuse.own_stat.arrived hold\nfuse.rights.before_store sleep:1");
+    let (was_early, outcome) = std::thread::scope(|scope| {
+        let check = scope.spawn(|| as_user(USER, &[], || sys::access(&path, sys::Access::READ_OK)));
+        let tries = || node.log().matches("failpoint fuse.rights.before_store\n").count();
+        crate::common::wait_until("the node to try again and again", || check.is_finished() || tries() > 3);
+        let was_early = check.is_finished();
+        node.clear_failpoints();
+        (was_early, check.join().unwrap())
+    });
+    assert_eq!((was_early, outcome), (false, Err(Errno::ACCESS)));
+    drop(open);
+    farm.finish();
+}

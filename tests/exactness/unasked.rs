@@ -182,6 +182,19 @@ fn the_counters_can_be_read_while_the_roots_lock_is_withheld() {
 /// The kernel reads the mode, and then asks for the ACL. The old mode without its ACL says what was never true.
 #[test]
 fn a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other() {
+    check_beside_the_removal_of_an_acl(|_| {});
+}
+
+#[test]
+fn so_does_a_check_that_stalls_long_after_its_node_has_heard_of_the_removal() {
+    check_beside_the_removal_of_an_acl(|file| {
+        sys::fstat(file).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(300));
+    });
+}
+
+/// `meanwhile` runs after the removal, when the check has read the mode and has yet to hear of the ACL.
+fn check_beside_the_removal_of_an_acl(meanwhile: fn(&std::os::fd::OwnedFd)) {
     let cases = [
         (format!("u:{USER}:r,o::-"), "setfacl --set u::rw,g::r,o::r", Ok(())),
         ("u:7001:r,g::-,o::-".into(), "setfacl --set u::rw,g::-,o::-", Err(Errno::ACCESS)),
@@ -196,6 +209,7 @@ fn a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other() 
             let check = scope.spawn(move || as_user(USER, &[7100], || sys::access(&path, Access::READ_OK)));
             farm.node(1).wait_for_failpoint("fuse.acl.begin");
             farm.shell(&format!("{removal} 0/file"));
+            meanwhile(&place);
             farm.node(1).set_failpoints("");
             check.join().unwrap()
         });

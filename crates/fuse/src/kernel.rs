@@ -122,6 +122,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Whether `thread`, which is waiting for a reply, is seen to be in a `listxattr`.
+    fn is_listing_xattrs(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// The flags of the `open` in which `thread` is seen to be waiting for a reply.
     fn open_flags(&self, _thread: u32) -> LocalBoxFuture<'static, Option<libc::c_int>> {
         Box::pin(async { None })

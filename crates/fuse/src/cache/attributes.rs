@@ -21,6 +21,7 @@ use allmend_env::{Bug, Instant, Pace, now, planted, sleep, sleep_until, spawn};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Entry, Permissions};
+use rustix::io::Errno;
 
 use super::inodes::{File, Inode};
 use super::receipts::WAIT_MAX;
@@ -103,7 +104,9 @@ impl Attributes {
         let old = self.told.replace(new);
         if rights_in(&new) != rights_in(&old) {
             self.rights.are_behind.set(true);
-            self.rights.last_change.set(Some(now()));
+            if old.mode != 0 {
+                self.rights.doubt_running_checks();
+            }
         }
         new != old
     }
@@ -151,13 +154,20 @@ impl Attributes {
 
 impl Cache {
     /// The attributes for the reply to a `GETATTR` of `thread`. The reply must follow at once.
-    pub async fn tell(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
-        self.tell_until(inode, to_wire(attr), attr.valid_until, thread, true).await
+    pub async fn tell(&self, inode: &Inode, attr: &Attr, thread: u32) -> Result<(abi::Attr, Timeout), Errno> {
+        self.tell_until(inode, to_wire(attr), attr.valid_until, thread).await
     }
 
     /// The same for a `LOOKUP`, which may have its directory locked. It leaves a long wait to the check that follows.
     pub async fn tell_found(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
-        self.tell_until(inode, to_wire(attr), attr.valid_until, thread, false).await
+        if let Some(told) = self.tell_at_once(inode, attr, thread) {
+            return told;
+        }
+        self.kernel.note_waiter(thread);
+        match Box::pin(self.store_rights(inode)).await {
+            true => self.discard(inode, to_wire(attr), thread),
+            false => self.choose_step(inode, to_wire(attr), attr.valid_until, thread),
+        }
     }
 
     /// The same for a check of permissions, which needs only these `rights`. The rest is as it was last told.
@@ -166,10 +176,10 @@ impl Cache {
         inode: &Inode,
         rights: &Permissions,
         thread: u32,
-    ) -> (abi::Attr, Timeout) {
+    ) -> Result<(abi::Attr, Timeout), Errno> {
         let Permissions { mode, uid, gid, .. } = *rights;
         let new = abi::Attr { mode, uid, gid, ..inode.attributes.told() };
-        self.tell_until(inode, new, Instant::ZERO, thread, true).await
+        self.tell_until(inode, new, Instant::ZERO, thread).await
     }
 
     async fn tell_until(
@@ -178,20 +188,15 @@ impl Cache {
         new: abi::Attr,
         valid_until: Instant,
         thread: u32,
-        may_be_check: bool,
-    ) -> (abi::Attr, Timeout) {
+    ) -> Result<(abi::Attr, Timeout), Errno> {
         inode.attributes.learn(new);
         if inode.attributes.rights.may_differ() {
             self.kernel.note_waiter(thread);
-            let are_stored = match may_be_check {
-                true => Box::pin(self.insist_on_rights(inode)).await,
-                false => Box::pin(self.store_rights(inode)).await,
-            };
-            if are_stored {
-                return self.discard(inode, new, thread);
+            if Box::pin(self.insist_on_rights(inode)).await? {
+                return Ok(self.discard(inode, new, thread));
             }
         }
-        self.choose_step(inode, new, valid_until, thread)
+        Ok(self.choose_step(inode, new, valid_until, thread))
     }
 
     /// [`Cache::tell`], unless that would have to [store rights](Cache::store_rights) first.
@@ -330,7 +335,10 @@ impl Cache {
         let old = inode.attributes.told.replace(new);
         if rights_in(&old) != rights_in(&new) {
             inode.attributes.rights.on_their_way.replace(Some(self.receipts.expect(thread)));
-            inode.attributes.rights.last_change.set(Some(now()));
+            // This node's own `chmod` removes no ACL, so a file that had none is spared the doubt.
+            if inode.attributes.rights.acl.borrow().is_some() {
+                inode.attributes.rights.doubt_running_checks();
+            }
         }
         inode.attributes.unsettle();
         match attr.kind {

@@ -20,6 +20,7 @@ use allmend_env::{Instant, failpoint, now, reached, sleep, spawn, timeout};
 use allmend_fs::{Attr, Permissions};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
+use rustix::io::Errno;
 use tokio::sync::Mutex;
 
 use super::Cache;
@@ -36,14 +37,26 @@ const LOOK_AFTER: Duration = Duration::from_millis(20);
 /// that is itself held back. Any other waits only for a processor.
 const STORE_MAX: Duration = Duration::from_secs(10);
 
-/// How often it begins again for a check, after its `stat` of an open file has been held up.
-const STORE_TRIES: usize = 10;
+/// How often it tries for a check, before that fails.
+const STORE_TRIES: usize = 30;
+
+/// How many threads an inode remembers as past a change of its mode. To forget one costs a look at it.
+const THREADS_MAX: usize = 1024;
 
 /// So many of the inodes of a file that is not open are given its new owner. Each takes a thread.
 const ALIASES_MAX: usize = 16;
 
 /// What `stat` shows for an id that the node's user namespace does not have.
 const OVERFLOW_ID: u32 = 65534;
+
+/// How a try to store a mode and an owner has ended.
+#[derive(PartialEq, Eq)]
+enum Storing {
+    Done,
+    /// The node cannot open the inode, or cannot see its owner. Another try would do no better.
+    OutOfReach,
+    OutOfTime,
+}
 
 /// What is known of the mode and the owner in one inode.
 #[derive(Default)]
@@ -52,17 +65,16 @@ pub struct StoredRights {
     pub(super) are_behind: Cell<bool>,
     /// The last reply with new ones that the kernel is sure to store.
     pub(super) on_their_way: RefCell<Option<Rc<Receipt>>>,
-    /// When the kernel was last told new ones.
-    pub last_change: Cell<Option<Instant>>,
+    /// The threads that have ended a check since the mode last changed. `None` if it never has.
+    checked_since_change: RefCell<Option<FxHashSet<u32>>>,
     /// The access ACL that it was last told.
     pub acl: RefCell<Option<Bytes>>,
     /// Whether the file's capabilities have been removed since the last `SETATTR`.
     pub has_lost_capabilities: Cell<bool>,
     /// Held while the node stores them.
     storing: Mutex<()>,
-    /// Held while its `stat` waits for the file, and when that last ended after a long wait.
+    /// Held while its `stat` waits for the file.
     own_stat: Mutex<()>,
-    held_up_until: Cell<Instant>,
     lull: RefCell<Option<Box<Lull>>>,
     /// The thread whose ACL came with the inode's last notification, which so cannot have crossed its next request.
     pub crossed_for: Cell<Option<u32>>,
@@ -92,18 +104,29 @@ impl StoredRights {
         self.are_behind.get() || self.on_their_way.borrow().as_ref().is_some_and(|receipt| !receipt.is_in())
     }
 
+    /// Notes a new mode. Any thread may be in a check that has read the old one, however long ago.
+    pub(super) fn doubt_running_checks(&self) {
+        self.checked_since_change.replace(Some(FxHashSet::default()));
+    }
+
+    /// Whether `thread`, which asks for the ACL, may be in such a check. Its later ones cannot be.
+    pub fn may_have_read_old_mode(&self, thread: u32) -> bool {
+        self.checked_since_change.borrow_mut().as_mut().is_some_and(|threads| {
+            if threads.len() >= THREADS_MAX {
+                threads.clear();
+            }
+            self.may_differ() || threads.insert(thread)
+        })
+    }
+
     pub fn are_being_stored(&self) -> bool {
         self.storing.try_lock().is_err()
     }
 
     /// Works out the `answer` to the node's own `stat`, where that needs the file's lock.
     pub async fn answer_own_stat<T>(&self, answer: impl Future<Output = T>) -> T {
-        let (_unanswered, began) = (self.own_stat.lock().await, now());
-        let answer = answer.await;
-        if began.elapsed() > LOOK_AFTER {
-            self.held_up_until.set(now());
-        }
-        answer
+        let _unanswered = self.own_stat.lock().await;
+        answer.await
     }
 
     fn is_lull(&self) -> bool {
@@ -157,10 +180,14 @@ impl Cache {
     /// Gives the inode the mode and the owner that it was last told. False if it cannot, and no timeout
     /// is running then.
     pub async fn store_rights(&self, inode: &Inode) -> bool {
+        self.try_to_store_rights(inode).await == Storing::Done
+    }
+
+    async fn try_to_store_rights(&self, inode: &Inode) -> Storing {
         let state = &inode.attributes.rights;
         self.await_rights(inode).await;
         if !state.are_behind.get() {
-            return true;
+            return Storing::Done;
         }
         failpoint("fuse.rights.before_store").await;
         inode.attributes.outlast_timeout().await;
@@ -169,15 +196,23 @@ impl Cache {
         let began = now();
         let time_left = || if is_open() { WAIT_MAX } else { STORE_MAX }.saturating_sub(began.elapsed());
         let _storing = state.storing.lock().await;
-        while state.are_behind.get() && !time_left().is_zero() {
+        while state.are_behind.get() {
+            if time_left().is_zero() {
+                return Storing::OutOfTime;
+            }
             // The kernel stores some replies however late they are.
             inode.file.receipts.wait(&*self.kernel).await;
             let look = self.kernel.rights_of(inode.id, is_open());
-            let Ok(Some(seen)) = timeout(time_left().max(WAIT_MAX), look).await else { break };
+            let seen = match timeout(time_left().max(WAIT_MAX), look).await {
+                Ok(Some(seen)) => seen,
+                // The way by name leads through the root, which the caller itself may have locked.
+                Err(_) if !self.needs_name(inode).await => return Storing::OutOfTime,
+                Ok(None) | Err(_) => return Storing::OutOfReach,
+            };
             if seen == rights_in(&inode.attributes.told()) {
                 state.are_behind.set(false);
             } else if [seen.uid, seen.gid].contains(&OVERFLOW_ID) && began.elapsed() >= WAIT_MAX {
-                break;
+                return Storing::OutOfReach;
             } else {
                 reached("the node gave the kernel a new mode or owner");
                 let next = now() + RETRY;
@@ -185,25 +220,28 @@ impl Cache {
                 sleep(next.saturating_duration_since(now())).await;
             }
         }
-        !state.are_behind.get()
+        Storing::Done
+    }
+
+    /// Whether the node is seen to have no way to `inode` but a lookup.
+    async fn needs_name(&self, inode: &Inode) -> bool {
+        matches!(timeout(WAIT_MAX, self.kernel.rights_of(inode.id, false)).await, Ok(None))
     }
 
     /// The same for a reply by which the kernel may check a caller. If the size is wrong too, the node's `stat` needs the
     /// file's lock, which a stalled disk or a silent node can withhold. That is waited out, and no write is held back meanwhile.
-    pub(super) async fn insist_on_rights(&self, inode: &Inode) -> bool {
-        let state = &inode.attributes.rights;
+    ///
+    /// False if the inode is out of reach, and so needs a lull.
+    pub(super) async fn insist_on_rights(&self, inode: &Inode) -> Result<bool, Errno> {
         for _ in 0..STORE_TRIES {
-            let began = now();
-            if self.store_rights(inode).await {
-                return true;
+            match self.try_to_store_rights(inode).await {
+                Storing::OutOfTime => reached("a new mode or owner waited for its file's lock"),
+                ended => return Ok(ended == Storing::Done),
             }
-            if state.own_stat.try_lock().is_ok() && state.held_up_until.get() <= began {
-                break;
-            }
-            reached("a new mode or owner waited for its file's lock");
-            drop(state.own_stat.lock().await);
+            drop(inode.attributes.rights.own_stat.lock().await);
         }
-        false
+        tracing::warn!("the kernel does not take the new mode or owner of inode {}", inode.file.id);
+        Err(Errno::IO)
     }
 
     /// Waits until the reply that is on its way has been stored. A thread that can give no sign of that need not.
@@ -267,9 +305,7 @@ impl Cache {
                 || state.rights.are_behind.get() && !state.is_stored()
         };
         let is_open = self.is_in_use(inode) && !inode.file.id.is_directory();
-        let is_out_of_reach =
-            async || matches!(timeout(WAIT_MAX, self.kernel.rights_of(inode.id, false)).await, Ok(None));
-        if !is_behind() || is_open || !is_out_of_reach().await || !is_behind() {
+        if !is_behind() || is_open || !self.needs_name(inode).await || !is_behind() {
             return false;
         }
         state.rights.present_lull();

@@ -34,6 +34,15 @@ impl Sender<'_> {
         self.header.thread
     }
 
+    /// Whether the request names root, and does not come from another user namespace.
+    pub fn is_root(&self) -> bool {
+        self.header.uid == 0 && self.is_in_our_user_namespace()
+    }
+
+    fn is_in_our_user_namespace(&self) -> bool {
+        self.credentials().is_none_or(|known| known.mapped_ids.is_none())
+    }
+
     fn credentials(&self) -> Option<&Credentials> {
         let InHeader { thread, uid, gid, .. } = self.header;
         self.credentials.get_or_init(|| self.kernel.credentials(thread, uid, gid)).as_ref()
@@ -57,9 +66,10 @@ impl Caller for Sender<'_> {
     }
 
     fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {
-        // The request speaks only of the first user namespace.
+        // The request speaks only of the first user namespace (`capable` in `fuse_direct_io`). Root of another may still
+        // have the capability over this file (`in_group_or_capable`).
         if let (Capability::Fsetid, Some(is_capable)) = (capability, self.keeps_set_id)
-            && (is_capable || self.credentials().is_none_or(|known| known.mapped_ids.is_none()))
+            && (is_capable || self.is_in_our_user_namespace())
         {
             return is_capable;
         }

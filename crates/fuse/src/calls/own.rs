@@ -46,6 +46,9 @@ impl Adapter {
             }
             Opcode::Getattr => {
                 let is_stat = self.cache.kernel.is_own_stat(thread);
+                if is_stat {
+                    failpoint("fuse.own_stat.arrived").await;
+                }
                 let is_regular = inode.attributes.told().mode & libc::S_IFMT == libc::S_IFREG;
                 let (attributes, timeout) = match is_stat {
                     true if is_regular && self.cache.is_in_use(inode) && !inode.lacks_only_rights() => {

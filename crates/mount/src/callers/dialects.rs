@@ -6,7 +6,8 @@
 use crate::callers::procfs::read;
 use crate::callers::syscall::{Call, Memory};
 
-/// A 32-bit call that neither moves a file's bytes, nor truncates through a descriptor, nor reads an extended attribute.
+/// A 32-bit call that neither moves a file's bytes, nor truncates through a descriptor, nor reads an extended attribute,
+/// nor changes an owner.
 pub const OTHER: libc::c_long = -2;
 
 /// A call that may be any.
@@ -32,7 +33,7 @@ pub fn translate(thread: u32, call: Call, place: u64) -> Call {
         let call = (number, arguments.map(|word| u64::from(word as u32)));
         return match number {
             FIRST_COMMON.. => call,
-            _ if is_x86 => of_i386(call).unwrap_or((OTHER, call.1)),
+            _ if is_x86 => of_i386(call).or(chown_of_i386(call)).unwrap_or((OTHER, call.1)),
             _ => (FOREIGN, arguments),
         };
     }
@@ -46,6 +47,17 @@ pub fn translate(thread: u32, call: Call, place: u64) -> Call {
 pub fn has_short_words(thread: u32) -> bool {
     let first = read(thread, "auxv").and_then(|bytes| bytes.first_chunk().copied());
     first.is_some_and(|word| u64::from_ne_bytes(word) > u32::MAX.into())
+}
+
+/// Apart from [`of_i386`], since common native calls have these numbers, and must not cost a read of memory.
+fn chown_of_i386((number, arguments): Call) -> Option<Call> {
+    let [path, user, group, ..] = arguments;
+    match number {
+        95 | 207 => Some((libc::SYS_fchown, arguments)),
+        16 | 182 | 198 | 212 => Some((libc::SYS_fchownat, [libc::AT_FDCWD as u64, path, user, group, 0, 0])),
+        298 => Some((libc::SYS_fchownat, arguments)),
+        _ => None,
+    }
 }
 
 fn of_i386((number, arguments): Call) -> Option<Call> {

@@ -208,6 +208,11 @@ pub fn is_blocked(thread: u32) -> bool {
     read(thread, "status").is_some_and(|it| field(&it, "State:").is_some_and(|it| it.trim().starts_with('D')))
 }
 
+/// How many ticks of a processor `thread` has had. It blocks as [`state`] would.
+pub(super) fn ticks_of(thread: u32) -> Option<u64> {
+    read_state(thread).map(|(_, [user, system])| user + system)
+}
+
 /// It allocates nothing.
 fn read_state(thread: u32) -> Option<(u8, [u64; 2])> {
     let (mut path, mut stat) = ([0; 64], [0; 4096]);

@@ -85,6 +85,11 @@ pub fn is_changing_owner(thread: u32) -> bool {
     }
 }
 
+/// See [`Kernel::is_listing_xattrs`](allmend_fuse::Kernel::is_listing_xattrs).
+pub fn is_listing_xattrs(thread: u32) -> bool {
+    matches!(registers(thread), Some((libc::SYS_listxattr | libc::SYS_llistxattr | libc::SYS_flistxattr, _)))
+}
+
 /// See [`Kernel::open_flags`](allmend_fuse::Kernel::open_flags).
 pub fn open_flags(thread: u32) -> Option<libc::c_int> {
     Some(match registers(thread)? {

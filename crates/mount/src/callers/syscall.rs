@@ -17,8 +17,9 @@ use allmend_fuse::{Buffer, MappedPart};
 
 use crate::mountpoint::Connection;
 
-/// A thread that has sent its request may not have gone to sleep yet. It is given this many times [`SLEEP_POLL`].
-const SLEEP_POLLS_MAX: u32 = 50_000;
+/// A thread that has sent its request may not have gone to sleep yet. One that has had this many ticks of a processor
+/// since, which is a second, is not waiting for the reply.
+const AWAKE_TICKS_MAX: u64 = 100;
 const SLEEP_POLL: Duration = Duration::from_micros(100);
 
 /// A buffer may be a mapping of a file system that does not answer, and must not keep the node from leaving.
@@ -55,10 +56,22 @@ fn moves_no_files_bytes(thread: u32, (number, [fd, ..]): Call) -> bool {
 
 /// What `/proc` says of the call in which `thread` sleeps: nothing if it may not be looked at. `None` if it keeps running.
 fn call_line(thread: u32) -> Option<String> {
-    for _ in 0..SLEEP_POLLS_MAX {
-        let line = read(thread, "syscall").and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
+    let line = || read(thread, "syscall").and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
+    once_asleep(line, || super::procfs::ticks_of(thread))
+}
+
+/// Polls `line` until its thread sleeps. Only the thread's own `ticks` end that, since it may be starved for any time.
+fn once_asleep(mut line: impl FnMut() -> String, mut ticks: impl FnMut() -> Option<u64>) -> Option<String> {
+    let mut first_ticks = None;
+    for polls in 1u64.. {
+        let line = line();
         if line.trim() != "running" {
             return Some(line);
+        }
+        if polls % 100 == 0
+            && ticks().is_some_and(|it| it >= *first_ticks.get_or_insert(it) + AWAKE_TICKS_MAX)
+        {
+            break;
         }
         std::thread::sleep(SLEEP_POLL);
     }
@@ -340,6 +353,14 @@ mod tests {
         let found = parts(&[0x9000..0x9100, 0x2f00..0x3100, 0x1000..0x2000], &mappings, 0x180..0x400);
         let part = |bytes, offset| MappedPart { bytes, ino: 7, offset };
         assert_eq!(found, [part(0..0x80, 0x9f80), part(0x180..0x280, 0x8000)]);
+    }
+
+    #[test]
+    fn a_running_thread_is_waited_for_until_it_sleeps_or_has_had_its_processor() {
+        let lines = || (0..1000).map(|_| "running".to_owned()).chain(["asleep".to_owned()]);
+        let (mut starved, mut busy, mut ticks) = (lines(), lines(), (0..).step_by(50));
+        assert_eq!(once_asleep(|| starved.next().unwrap(), || Some(7)).unwrap(), "asleep");
+        assert_eq!(once_asleep(|| busy.next().unwrap(), || ticks.next()), None);
     }
 
     #[test]

@@ -214,6 +214,11 @@ impl Kernel for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
+    fn is_listing_xattrs(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let look = spawn_blocking(move || purposes::is_listing_xattrs(thread));
+        look.map(Result::unwrap_or_default).boxed_local()
+    }
+
     fn open_flags(&self, thread: u32) -> LocalBoxFuture<'static, Option<libc::c_int>> {
         let look = spawn_blocking(move || purposes::open_flags(thread));
         look.map(Result::unwrap_or_default).boxed_local()
