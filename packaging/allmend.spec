@@ -21,6 +21,7 @@ install -Dm755 allmend %{buildroot}/usr/bin/allmend
 install -d %{buildroot}/usr/sbin %{buildroot}/etc/allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuse.allmend
+ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuseblk.allmend
 install -Dm644 -t %{buildroot}/usr/lib/systemd/system packaging/allmend@.service
 install -Dm644 -t %{buildroot}/usr/share/allmend packaging/alerts.yml packaging/dashboard.json packaging/example.conf
 install -Dm644 -t %{buildroot}/usr/share/doc/allmend docs/*.md SECURITY.md LICENSE
@@ -40,6 +41,7 @@ fi
 /usr/bin/allmend
 /usr/sbin/mount.allmend
 /usr/sbin/mount.fuse.allmend
+/usr/sbin/mount.fuseblk.allmend
 /usr/lib/systemd/system/allmend@.service
 /usr/share/allmend
 %doc /usr/share/doc/allmend

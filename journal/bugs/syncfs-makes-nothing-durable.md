@@ -1,6 +1,6 @@
 # `syncfs` returns with nothing durable
 
-**Fixed for `sync`** on root's mounts, from Linux 6.18. **Open for `syncfs`** until the kernel offers `FUSE_HAS_SYNCFS`.
+**Fixed** on root's mounts, from Linux 6.18. **Open** on older kernels, for an ordinary user, and without a loop device: there no request is sent.
 
 ## How it showed
 
@@ -12,27 +12,35 @@ A program writes a file and calls `syncfs`, or `sync`. If its node is killed wit
 
 ## Fix
 
-`sync` visits every file system, also one that is mounted nowhere. So the node keeps an empty `fuseblk` on a loop device (`kernel/sync_relay.rs`), and answers its `SYNCFS` once all that it has done is durable.
-The volume's own mount is as it was. The loop device frees itself however the node ends. A caller that is killed is let go, and the kernel ends a relay that has not answered for 100 s. The node then makes a new one.
+Where the probe finds a kernel of 6.18 or later without that flag, root mounts as `fuseblk`, on an empty loop device (`mount/src/mountpoint/backing.rs`). If that fails in any way, it warns and mounts as before.
 
-A node that cannot make a relay says so when it mounts: an ordinary user's, or one in a container without loop devices.
+Four things had to be put right for that:
+
+- **The table of mounts would show `/dev/loop0`,** where `mount -a` and `allmend status` look for the URL. A URL is a valid relative path, so the mounting thread enters a scratch tmpfs in which that path is the device.
+- **A killed container never ended.** Its last process unmounts as it exits, before its descriptors are released, and so waited unkillably for its own answer to `DESTROY`
+  (`do_exit`, `cleanup_mnt`, `fuse_conn_destroy`). The node and the watchdog now keep their namespace open. It then goes with the descriptors, and its mounts after them.
+- **`umount -f` that had lost stores ended in exit status 0.** The node took the entry in `/sys/class/bdi` as the sign that the kernel still has the file system, and `retire_super` removes that early. It now looks at the loop device.
+- **The number in `fusectl` is no longer the minor.** A script that assumes so could end a stranger's connection, so the loop devices are numbered from 10,000.
 
 ## What was tried
 
-`syncfs` visits only the volume's own mount. Nothing else in `sync_filesystem` reaches the node and waits. A dirty inode would, by `fuse_write_inode`, but only the write-back cache makes one, and with that the kernel
-trusts its own sizes and times. A dirty page was tried as bait: with the node paused, `syncfs` still returned in 0.3 ms.
+Every way to keep a plain mount failed, on Linux 7.3:
 
-A small server was mounted as `fuseblk`, as the volume itself would have to be. It does get the request. But every unmount then waits for an answer to `DESTROY`, even `umount -l`, so a paused node
-would hang whoever clears up after it. The table of mounts shows `fuseblk.allmend` in place of the type by which scripts and `allmend` itself find a volume.
-That is worse than waiting a second, and a kernel with `FUSE_HAS_SYNCFS` needs none of it.
+| way | outcome |
+|---|---|
+| `FUSE_HAS_SYNCFS` | Not offered: the kernel speaks 7.46. |
+| A dirty page as bait | With the server paused, `syncfs` returned in 0.2 ms, and in 0.01 ms once the page was being written. |
+| A dirty inode as bait | `fuse_write_inode` would wait, but only the write-back cache makes one, and with that the kernel trusts its own sizes and times. |
+| A submount of a `fuseblk`, which would have major 0 | `FUSE_SUBMOUNTS` is not offered. |
+| A plain mount of a `fuseblk`'s connection | `ENOTCONN`. |
+| A *relay*: an empty `fuseblk` beside the volume, mounted nowhere | It was the first fix. It heard `sync` and never `syncfs`, and gave up after 100 s with nothing durable. "Mount on a loop device, so that syncfs reaches the node" took it out. |
 
-The only other way is to make every call durable before it returns.
+The relay had been preferred because a paused node holds up the unmount of a `fuseblk`. That costs time, and `umount -f` ends it. A `syncfs` that confirms nothing costs data.
 
 ## Test
 
-`sync_waits_until_all_is_durable_or_its_caller_is_killed` and `the_loop_device_for_sync_ends_with_its_node`, in `tests/exactness/syncing.rs`.
-There, `what_was_done_before_syncfs_survives_its_node` is expected to fail.
+`tests/exactness/syncing.rs`. There, `what_was_done_before_syncfs_survives_its_node_on_the_oldest_kernel` is expected to fail.
 
 ## Cost
 
-A loop device for each mount. Anybody's `sync` on the machine waits for a node that is paused, or that has changes and no disk, for up to 115 s each.
+A loop device for each mount. Anybody's `sync`, and the last `umount` without `-f`, wait for a node that is paused, or that has changes and no disk. The node's own `syncfs` also waits for the write-backs that it starts (`fuse_sync_fs_writes`).

@@ -27,7 +27,7 @@ fn mount_from_fstab(farm: &Farm, url: &str, options: &str, script: &str) -> Outc
         format!("{url} {dir}/mnt/0 allmend _netdev,x-systemd.x=1,log={dir}/log/helper,{options} 0 0\n");
     fs::write(farm.dir().join("fstab"), line).unwrap();
     let script = format!(
-        "mount -t tmpfs none /sbin; ln -s {PROGRAM} /sbin/mount.allmend; ln -s {PROGRAM} /sbin/mount.fuse.allmend
+        "mount -t tmpfs none /sbin; for it in {{,fuse.,fuseblk.}}allmend; do ln -s {PROGRAM} /sbin/mount.$it; done
         mount --fstab fstab {dir}/mnt/0; {script}"
     );
     run_apart(farm, &script)
@@ -59,6 +59,22 @@ fn a_line_in_fstab_mounts_with_its_options_and_umount_leaves_cleanly() {
         mount_from_fstab(&farm, &farm.url(), "name=render17,cache-size=64M", &script).expect_success();
     assert!(output.contains("render17") && output.contains("nosuid,nodev"), "{output}");
     assert_eq!(fs::read(farm.mount(0).path("frame")).unwrap(), b"pixels\n");
+    farm.finish();
+}
+
+#[test]
+fn a_line_in_fstab_of_any_of_our_types_counts_as_mounted_and_shows_its_disk() {
+    let (farm, _) = volume();
+    let script = format!(
+        r#"[ $(findmnt -no SOURCE mnt/0) = {} ]; {PROGRAM} status mnt/0; mount --all --fstab fstab
+        for type in fuse fuseblk; do
+            sed "s/ allmend / $type.allmend /" fstab >other; umount mnt/0
+            mount --all --fstab other; mount --all --fstab other; mountpoint mnt/0
+        done
+        umount mnt/0; until [ $(grep -c 'left the cluster' log/helper) = 3 ]; do sleep 0.05; done"#,
+        farm.url()
+    );
+    mount_from_fstab(&farm, &farm.url(), "defaults", &script).expect_success();
     farm.finish();
 }
 

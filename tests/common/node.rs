@@ -4,7 +4,6 @@ use std::fs;
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
 
-use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use rustix::mount::{UnmountFlags, unmount};
 use serde_json::Value;
 
@@ -25,15 +24,6 @@ impl Deref for Node {
 }
 
 impl Node {
-    /// A path to the root of its relay for `sync`, and the number of that loop device. Not every machine allows one.
-    pub fn relay(&self) -> Option<(PathBuf, u32)> {
-        let files = fs::read_dir(format!("/proc/{}/fd", self.pid())).unwrap();
-        files.flatten().map(|file| file.path()).find_map(|path| {
-            let it = statx(CWD, &path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-            (it.stx_dev_major == 7 && it.stx_ino == 1).then_some((path, it.stx_dev_minor))
-        })
-    }
-
     /// Where it is mounted.
     pub fn root(&self) -> &Path {
         &self.mount

@@ -287,9 +287,10 @@ fn an_open_file_is_judged_by_its_new_mode_though_its_lock_is_slow_to_come() {
 #[test]
 fn a_check_of_an_open_file_waits_until_the_kernel_has_its_new_mode() {
     let farm = Farm::new(2);
-    let (node, path) = (farm.node(1), farm.path(1, "file"));
     make(&farm.path(0, "file"), 0, 0, 0o604);
-    let open = File::open(&path).unwrap();
+    let (node, open) = (farm.node(1), File::open(farm.path(1, "file")).unwrap());
+    // This path takes no lookup, whose reply could store the mode.
+    let path = format!("/proc/self/fd/{}", std::os::fd::AsRawFd::as_raw_fd(&open));
     open.metadata().unwrap();
     set_mode(&farm.path(0, "file"), 0o600);
     node.set_failpoints("fuse.own_stat.arrived hold\nfuse.rights.before_store sleep:1");

@@ -170,9 +170,8 @@ fn stress_ng_s_file_stressors_leave_a_clean_volume() {
     const SIZES: &str = "--chdir-dirs 256 --dirdeep-inodes 2000 --copy-file-bytes 128m --fallocate-bytes 16m \
         --hdd-bytes 16m --iomix-bytes 16m --mmap-file --mmap-bytes 4m --msync-bytes 4m --sync-file-bytes 16m";
     let farm = Farm::new(2);
-    // All that a `sync` would visit of this farm: each node's mount, and its relay.
-    let roots_of = |node| [Some(farm.path(node, "")), farm.node(node).relay().map(|relay| relay.0)];
-    let roots = (0..2).flat_map(roots_of).flatten();
+    // All that a `sync` would visit of this farm.
+    let roots = (0..2).map(|node| farm.path(node, ""));
     let roots: String = roots.map(|root| format!("{root:?},")).collect();
     fs::write(farm.dir().join("sync.c"), OWN_SYNC.replace("ROOTS", &roots)).unwrap();
     // The farm's own directory may be mounted `noexec`.

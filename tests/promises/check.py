@@ -234,7 +234,7 @@ class Run:
         self.loaded = False
         for process in self.processes: process.kill()
         for line in open("/proc/self/mountinfo").read().splitlines():
-            if (f := line.split())[4].startswith(f"{self.dir}/mnt"): sh("sh", "-c", f"echo 1 >/sys/fs/fuse/connections/{f[2].split(':')[1]}/abort; umount -lc {f[4]}", ok=False)
+            if (f := line.split())[4].startswith(f"{self.dir}/mnt"): sh("sh", "-c", f"echo 1 >/sys/fs/fuse/connections/{int(f[2].split(':')[0]) << 20 | int(f[2].split(':')[1])}/abort; umount -lc {f[4]}", ok=False)
         for path in {n.path for n in self.nodes} if opts.local else [] if opts.keep_disk else [f"{self.dir}/disk"]: shutil.rmtree(path, ignore_errors=True)
 
 

@@ -18,8 +18,8 @@ use crate::{Cli, remount};
 
 const NAME: &str = "mount.allmend";
 
-/// What `mount` looks for to remount something that is not in `/etc/fstab`: the kernel's name for the type.
-const OTHER_NAME: &str = "mount.fuse.allmend";
+/// What `mount` looks for to remount something that is not in `/etc/fstab`: the kernel's names for the type.
+const OTHER_NAMES: [&str; 2] = ["mount.fuse.allmend", "mount.fuseblk.allmend"];
 
 const EXAMPLES: &str = "\
 Examples:
@@ -89,9 +89,9 @@ enum Setting {
 }
 
 pub fn is_called() -> bool {
-    std::env::args_os()
-        .next()
-        .is_some_and(|program| [NAME, OTHER_NAME].iter().any(|name| Path::new(&program).ends_with(name)))
+    std::env::args_os().next().is_some_and(|program| {
+        OTHER_NAMES.iter().chain([&NAME]).any(|name| Path::new(&program).ends_with(name))
+    })
 }
 
 pub fn main() -> ExitCode {

@@ -37,8 +37,6 @@ pub struct Features {
     pub maps_direct_files: bool,
     /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
     pub drops_after_write_back: bool,
-    /// Whether `sync` reaches the node through a [relay](super::sync_relay), and in no other way.
-    pub needs_sync_relay: bool,
 }
 
 /// Answers the kernel's first request. With `oldest_kernel`, it agrees to nothing newer than Linux 5.14.
@@ -50,7 +48,6 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
     Ok(Features {
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
         drops_after_write_back: minor >= 44,
-        needs_sync_relay: minor >= 45 && !oldest_kernel && features & feature::HAS_SYNCFS == 0,
     })
 }
 

@@ -20,11 +20,10 @@ use allmend_fuse::{Adapter, TURN, handshake};
 use bytes::Bytes;
 
 use crate::Options;
-use crate::callers::procfs::{self, Procfs};
+use crate::callers::procfs::Procfs;
 use crate::device::Device;
 use crate::device::probe::probe;
-use crate::device::sync_relay::{SyncRelay, Unheard};
-use crate::mountpoint::Mountpoint;
+use crate::mountpoint::{Kind, Mountpoint};
 use crate::polling::{Polling, SHORT_WAIT};
 use crate::threads::{self, spawn_blocking};
 use crate::watchdog::Watchdog;
@@ -40,7 +39,6 @@ pub struct Session {
     device: Rc<Device>,
     mountpoint: Arc<Mountpoint>,
     buffer: Vec<u8>,
-    relay: Option<SyncRelay>,
     _watchdog: Option<Watchdog>,
 }
 
@@ -60,10 +58,11 @@ impl Session {
     pub async fn mount(fs: Rc<Fs>, path: &Path, options: &Options) -> io::Result<Self> {
         let procfs = Procfs::open(path)?;
         threads::reserve()?;
-        spawn_blocking(probe).await??;
+        let kind = spawn_blocking(probe).await??;
+        let kind = if options.oldest_kernel { Kind::Plain } else { kind };
         // On another thread, since emptying a dead mount's caches can outlast a lease.
         let (path, settings) = (path.to_owned(), options.clone());
-        let (mountpoint, fd) = spawn_blocking(move || Mountpoint::attach(&path, &settings)).await??;
+        let (mountpoint, fd) = spawn_blocking(move || Mountpoint::attach(&path, &settings, kind)).await??;
         let device = Rc::new(Device::new(fd, procfs, &mountpoint)?);
         device.board.set_silent_from(now() + Timing::LEASE);
         let watchdog = Watchdog::start(mountpoint.connection(), device.as_fd(), &device.board);
@@ -82,7 +81,6 @@ impl Session {
         if let Err(error) = mountpoint.set_readahead(READAHEAD_BYTES) {
             tracing::debug!("read-ahead stays at the kernel's default: {error}");
         }
-        let relay = if features.needs_sync_relay { make_relay().await } else { None };
         let adapter = Adapter::showing(
             options.root.unwrap_or(fs.root()),
             options.birth_times,
@@ -96,7 +94,6 @@ impl Session {
             device,
             mountpoint: Arc::new(mountpoint.ready()),
             buffer,
-            relay,
             _watchdog: watchdog.ok(),
         })
     }
@@ -109,7 +106,7 @@ impl Session {
 
     /// Answers requests until the file system is unmounted, `quit` is ready, or the node stops.
     pub async fn serve(self, quit: impl Future<Output = ()>) -> Ending {
-        let Self { adapter, device, mountpoint, buffer, relay, _watchdog } = self;
+        let Self { adapter, device, mountpoint, buffer, _watchdog } = self;
         // Unless the node leaves, its dead mount stays in place, so that jobs get errors. If it were removed, they
         // would go on writing into the directory beneath.
         let mountpoint = ManuallyDrop::new(mountpoint);
@@ -157,45 +154,18 @@ impl Session {
             biased;
             reason = stopped => Ending::Stopped(reason.to_string()),
             never = adapter.drop_pages_without_lease() => never,
-            never = answer_syncs(relay, &adapter) => never,
             never = reassure_watchdog(&device, &adapter) => never,
             left = leave => left.unwrap_or_else(|error| Ending::Stopped(error.to_string())),
         };
         requests.abort();
         saver.abort();
         if !matches!(ending, Ending::Stopped(_)) {
+            // In this order, since the watchdog has last work to do on the connection.
+            drop(_watchdog);
             drop(ManuallyDrop::into_inner(mountpoint));
         }
         ending
     }
-}
-
-async fn make_relay() -> Option<SyncRelay> {
-    let relay = spawn_blocking(Unheard::make).await.ok()?.and_then(Unheard::listen);
-    relay.inspect_err(|error| tracing::info!("`sync` will not wait for this mount: {error}")).ok()
-}
-
-/// Has each `sync` on this machine wait until all that came before it is durable, or its caller is killed.
-async fn answer_syncs(mut next: Option<SyncRelay>, adapter: &Rc<Adapter>) -> ! {
-    while let Some(relay) = next.map(Rc::new) {
-        while let Some(request) = relay.next().await {
-            let (adapter, relay) = (adapter.clone(), Rc::downgrade(&relay));
-            let synced = spawn(async move { adapter.sync_all().await });
-            spawn(async move {
-                tokio::select! {
-                    biased;
-                    () = synced => {}
-                    () = procfs::killed(request.thread, true) => {}
-                }
-                relay.upgrade().inspect(|relay| relay.answer(&request));
-            });
-        }
-        tracing::warn!("a `sync` has given up waiting for this node");
-        next = make_relay().await;
-        // In case each ends at once.
-        sleep(Timing::LEASE).await;
-    }
-    std::future::pending().await
 }
 
 /// Returns once the disk has answered. Until then a node that is to leave may yet be ended as a crash would end it.

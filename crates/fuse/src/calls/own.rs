@@ -35,7 +35,7 @@ impl Adapter {
                 let flags = opened::KEEP_CACHE | opened::DIRECT_IO | opened::NO_FLUSH;
                 Ok(Reply::small(OpenOut { flags, ..Default::default() }))
             }
-            Opcode::Read | Opcode::Flush => Ok(Reply::Empty),
+            Opcode::Read | Opcode::Flush | Opcode::Syncfs => Ok(Reply::Empty),
             Opcode::Lookup => {
                 let named = inode_named(&request.take_name()?).and_then(|id| self.inode(id).ok());
                 let inode = named

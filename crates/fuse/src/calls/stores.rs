@@ -130,13 +130,6 @@ impl Adapter {
         self.mappers_with_pages().iter().any(|(inode, _)| stands_still(&inode.file))
     }
 
-    /// Makes all that programs have done on this node durable, for a `sync` that has come by the relay.
-    pub async fn sync_all(&self) {
-        // A `sync` cannot fail. A failure stays to be reported through the descriptors.
-        _ = self.collect_stores().await;
-        _ = self.fs.sync().await;
-    }
-
     /// Makes the stores to a file durable, before `thread` gives up a lock on it. The next holder would go on without them
     /// if this node died. It fails if that thread is killed, if the node has stopped, or if the stores cannot be had from
     /// the kernel. It can be dropped at any time.
@@ -220,10 +213,16 @@ impl Adapter {
         join_all(inodes.iter().map(|inode| self.take_stores(inode, are_sent))).await.into_iter().collect()
     }
 
-    /// Waits for the write-backs that the kernel has queued. A `syncfs` does not.
-    pub(super) async fn await_stores(&self) -> Result<(), Errno> {
-        let inodes: Vec<_> = self.mappers_with_pages().into_iter().map(|(inode, _)| inode).collect();
-        self.cache.finish_write_backs(&inodes, &WHOLE_FILE).await
+    /// [`Adapter::collect_stores`], for a `SYNCFS`. A `sync` only wakes the flusher before it sends that (`sync_inodes_sb`).
+    /// Each file is asked by itself, since the sender holds the lock that our own `syncfs` would need (`s_umount`).
+    pub(super) async fn collect_stores_for_sync(&self) -> Result<(), Errno> {
+        let (mappers, senders) = (self.mappers_with_pages(), Semaphore::new(SENDERS_MAX));
+        let collect = async |inode: &Rc<Inode>| {
+            let _turn = senders.acquire().await;
+            let are_sent = self.cache.kernel.send_dirty_pages_of(inode.id, WHOLE_FILE, true).await;
+            self.take_stores(inode, are_sent).await
+        };
+        join_all(mappers.iter().map(|(inode, _)| collect(inode))).await.into_iter().collect()
     }
 
     fn mappers_with_pages(&self) -> Vec<(Rc<Inode>, Rc<OpenFile>)> {

@@ -8,7 +8,6 @@ pub mod apart;
 pub mod notifier;
 pub mod own_calls;
 pub mod probe;
-pub mod sync_relay;
 pub mod timeouts;
 pub mod walker;
 
@@ -329,7 +328,7 @@ impl Kernel for Device {
     }
 }
 
-pub(crate) async fn receive<'a>(
+async fn receive<'a>(
     fd: &AsyncFd<impl AsRawFd + AsFd>,
     buffer: &'a mut [u8],
 ) -> io::Result<Option<&'a [u8]>> {

@@ -22,7 +22,10 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 use zerocopy::IntoBytes;
 
 use crate::device;
-use crate::mountpoint::mount_nowhere;
+use crate::mountpoint::{Kind, mount_nowhere};
+
+/// The version of FUSE in Linux 6.18, the first to tell a mount on a block device of `sync`.
+const MINOR_SYNCING_BLOCK_MOUNTS: u32 = 45;
 
 const FILE: NodeId = NodeId(2);
 
@@ -36,7 +39,8 @@ const HABITS: [&str; 5] = [
 ];
 
 /// Fails, with the reason, on a kernel that would give wrong answers. It blocks for some milliseconds.
-pub fn probe() -> io::Result<()> {
+/// Returns the kind of mount that root needs here, in order to hear of `sync`.
+pub fn probe() -> io::Result<Kind> {
     let (device, root) = mount_nowhere()?;
     // SAFETY: the child makes only async-signal-safe calls and never returns.
     let child = match unsafe { libc::fork() } {
@@ -49,9 +53,9 @@ pub fn probe() -> io::Result<()> {
     let served = serve(&device);
     drop(device);
     let status = rustix::io::retry_on_intr(|| waitpid(child, WaitOptions::empty()))?;
-    served?;
+    let kind = served?;
     match status.and_then(|(_, status)| status.exit_status()) {
-        Some(0) => Ok(()),
+        Some(0) => Ok(kind),
         step => {
             let habit = step.and_then(|step| HABITS.get(step as usize - 1)).unwrap_or(&HABITS[0]);
             Err(io::Error::other(format!(
@@ -91,18 +95,23 @@ fn try_habits(root: BorrowedFd<'_>) -> Result<i32, Errno> {
 }
 
 /// Answers the child until its mount has gone.
-fn serve(device: &OwnedFd) -> io::Result<()> {
+fn serve(device: &OwnedFd) -> io::Result<Kind> {
+    let mut kind = Kind::Plain;
     let attr = |size| Attr { ino: FILE.0, size, mode: libc::S_IFREG | 0o666, nlink: 1, ..Default::default() };
     let (mut buffer, mut getattrs) = (vec![0; REQUEST_BYTES_MAX], 0);
     loop {
         let mut request = match rustix::io::retry_on_intr(|| rustix::io::read(device, &mut buffer)) {
             Ok(len) => Request::parse(&buffer[..len]).ok_or(Errno::PROTO)?,
-            Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(()),
+            Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(kind),
             Err(errno) => return Err(errno.into()),
         };
         let reply = match request.opcode() {
             Some(Opcode::Init) => {
-                let (mut answer, ..) = agree(&mut request, false, rustix::param::page_size() as u64)?;
+                let (mut answer, features, minor) =
+                    agree(&mut request, false, rustix::param::page_size() as u64)?;
+                if minor >= MINOR_SYNCING_BLOCK_MOUNTS && features & abi::feature::HAS_SYNCFS == 0 {
+                    kind = Kind::Block;
+                }
                 // Checks of rights would add to the requests that are counted here.
                 answer.flags &= !(abi::feature::POSIX_ACL as u32);
                 Ok(Reply::Data(answer.as_bytes().to_vec().into()))

@@ -23,6 +23,12 @@ impl Connection {
         self.major << 20 | self.minor
     }
 
+    /// A directory that is there for as long as the kernel keeps the file system. On a block device, `umount -f` takes
+    /// the one in `bdi` away early (`retire_super`).
+    pub fn presence_path(self) -> String {
+        if self.major == 0 { self.bdi_path() } else { format!("/sys/dev/block/{self}/loop") }
+    }
+
     /// Its directory in `/sys/class/bdi` (`fuse_bdi_init`).
     pub fn bdi_path(self) -> String {
         format!("/sys/class/bdi/{self}{}", if self.major == 0 { "" } else { "-fuseblk" })

@@ -1,36 +1,34 @@
 //! Attaches a FUSE connection to a directory, and detaches it.
 //!
-//! Root mounts by itself; anyone else goes through `fusermount3`. Nothing here ever sends a
-//! request to the mount, which nobody may be serving, and nothing unmounts a successor.
+//! Nothing here waits for a mount that nobody is serving, and nothing unmounts a successor.
 //!
 //! A dead mount keeps programs out of the bare directory, so it goes only when its successor comes. One that is in use
 //! when its node leaves goes only if the directory can be [sealed](crate::mountpoint::seal).
 
+mod attaching;
+mod backing;
 mod connection;
 pub mod forced;
 pub mod seal;
 pub mod spare;
 mod table;
 
-use std::io::{self, IoSliceMut};
-use std::mem::MaybeUninit;
+use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::{Command, Stdio};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
 use rustix::io::Errno;
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags};
-use rustix::mount::{fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount};
-use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
-use rustix::process::{getegid, geteuid};
+use rustix::process::geteuid;
 
+pub use self::attaching::{Kind, mount_nowhere};
+use self::attaching::{mount, mount_beneath, unmount, unmount_unless_busy};
+pub use self::backing::hold_namespace;
 pub use self::connection::Connection;
 pub use self::table::{Mount, MountTable};
 use crate::Options;
-use crate::callers::audience::serves_others;
 use crate::mountpoint::seal::{seal, seal_while, unseal};
+use crate::watchdog::open_abort_file;
 
 /// How long the kernel may take to free a file system that has been unmounted.
 const FREEING_MAX: std::time::Duration = std::time::Duration::from_secs(5);
@@ -39,8 +37,8 @@ const FREEING_MAX: std::time::Duration = std::time::Duration::from_secs(5);
 pub struct Mountpoint {
     path: PathBuf,
     connection: Connection,
-    /// The inode of its entry in `/sys/class/bdi`, if that can be seen.
-    bdi: Option<u64>,
+    /// The inode of its [entry in `/sys`](Connection::presence_path), if that can be seen.
+    presence: Option<u64>,
     /// The mount's id, which from Linux 6.8 is never used again.
     id: u64,
     /// It has taken a dead mount's place and has not served yet. If it is dropped now, it stays, dead in turn.
@@ -52,7 +50,7 @@ pub struct Mountpoint {
 impl Mountpoint {
     /// Mounts, in place of a dead mount if there is one, and returns the device that the requests will
     /// arrive on. It blocks while the kernel empties the dead mount's caches.
-    pub fn attach(path: &Path, options: &Options) -> io::Result<(Self, OwnedFd)> {
+    pub fn attach(path: &Path, options: &Options, kind: Kind) -> io::Result<(Self, OwnedFd)> {
         // While this is open, a dead mount's caches stay, so emptying them cannot keep the directory bare.
         let place = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
         // `realpath` can fail on a dead mount.
@@ -64,11 +62,19 @@ impl Mountpoint {
         let replaces = is_dead(&path);
         let options =
             &Options { read_only: options.read_only || replaces && was_read_only(&path)?, ..options.clone() };
-        let device = if replaces { replace_dead(&path, options)? } else { mount(&path, options)? };
+        let device =
+            if replaces { replace_dead(&path, options, kind)? } else { mount(&path, options, kind)? };
         let (connection, id) = mount_at(&path)?;
         unseal(&path);
         Ok((
-            Self { connection, bdi: bdi_of(connection), id, path, stays: replaces, seals: options.seals },
+            Self {
+                connection,
+                presence: presence_of(connection),
+                id,
+                path,
+                stays: replaces,
+                seals: options.seals,
+            },
             device,
         ))
     }
@@ -102,7 +108,7 @@ impl Mountpoint {
         while self.is_kept() && began.elapsed() < FREEING_MAX && !self.is_attached() {
             std::thread::sleep(FREEING_MAX / 1000);
         }
-        self.is_kept() || self.bdi.is_none() && self.is_attached()
+        self.is_kept() || self.presence.is_none() && self.is_attached()
     }
 
     /// Drops what pages it can, if the kernel keeps the file system though its connection has ended. It blocks.
@@ -114,17 +120,18 @@ impl Mountpoint {
 
     /// Whether the kernel is seen to keep the file system.
     fn is_kept(&self) -> bool {
-        self.bdi.is_some() && bdi_of(self.connection) == self.bdi
+        self.presence.is_some() && presence_of(self.connection) == self.presence
     }
 
     /// The connection's number does not tell, since the kernel gives it to the next mount as soon as it is free.
     fn is_attached(&self) -> bool {
         mount_at(&self.path).is_ok_and(|(connection, id)| {
-            connection == self.connection && (self.is_kept() || self.bdi.is_none() && id == self.id)
+            connection == self.connection && (self.is_kept() || self.presence.is_none() && id == self.id)
         })
     }
 
     /// Takes the mount out of the directory tree, unless that would let its programs write to the bare directory.
+    /// The node must be answering requests meanwhile, or the connection have ended.
     pub fn detach(&self) -> io::Result<()> {
         if !self.is_attached() || !self.seals && unmount_unless_busy(&self.path).is_ok() {
             return Ok(());
@@ -135,18 +142,23 @@ impl Mountpoint {
         if self.seals {
             return seal(&self.path).and_then(|()| unmount(&self.path));
         }
-        let bdi = self.bdi.ok_or_else(|| io::Error::other("/sys/class/bdi does not show it"))?;
-        let entry = std::ffi::CString::new(self.connection.bdi_path())?;
-        seal_while(&self.path, bdi, || rustix::fs::stat(&*entry).is_ok_and(|it| it.st_ino == bdi))?;
+        let presence = self.presence.ok_or_else(|| io::Error::other("/sys does not show it"))?;
+        let entry = std::ffi::CString::new(self.connection.presence_path())?;
+        seal_while(&self.path, presence, || rustix::fs::stat(&*entry).is_ok_and(|it| it.st_ino == presence))?;
         unmount(&self.path)
     }
 }
 
 impl Drop for Mountpoint {
     fn drop(&mut self) {
-        if !self.stays
-            && let Err(error) = self.detach()
-        {
+        if self.stays {
+            return;
+        }
+        // Nobody is left to answer the requests with which a block device is unmounted.
+        if self.connection.major != 0 && self.is_attached() {
+            _ = open_abort_file(self.connection).map(|file| rustix::io::write(file, b"1"));
+        }
+        if let Err(error) = self.detach() {
             tracing::warn!(
                 "cannot unmount {}: jobs may still use it, and the directory beneath cannot be made immutable \
                  ({error}); every call there fails until it is unmounted or mounted again",
@@ -205,9 +217,9 @@ fn was_read_only(path: &Path) -> io::Result<bool> {
     Ok(is_read_only)
 }
 
-fn replace_dead(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+fn replace_dead(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> {
     if geteuid().is_root() && !options.oldest_kernel {
-        match mount_beneath(path, options) {
+        match mount_beneath(path, options, kind) {
             Ok(device) => return unmount(path).map(|()| device),
             Err(error) => tracing::info!("{} will be bare for an instant: {error}", path.display()),
         }
@@ -216,11 +228,11 @@ fn replace_dead(path: &Path, options: &Options) -> io::Result<OwnedFd> {
         _ = seal(path).inspect_err(|error| tracing::warn!("cannot seal {}: {error}", path.display()));
     }
     unmount(path)?;
-    mount(path, options)
+    mount(path, options, kind)
 }
 
-fn bdi_of(connection: Connection) -> Option<u64> {
-    Some(rustix::fs::stat(connection.bdi_path()).ok()?.st_ino)
+fn presence_of(connection: Connection) -> Option<u64> {
+    Some(rustix::fs::stat(connection.presence_path()).ok()?.st_ino)
 }
 
 /// The connection that is mounted at `path`, and the id of that mount.
@@ -228,119 +240,4 @@ fn mount_at(path: &Path) -> io::Result<(Connection, u64)> {
     let unique_id = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
     let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, unique_id)?;
     Ok((Connection::of(&found), found.stx_mnt_id))
-}
-
-fn mount(path: &Path, options: &Options) -> io::Result<OwnedFd> {
-    if geteuid().is_root() { mount_directly(path, options) } else { mount_with_helper(path, options) }
-}
-
-/// Opens a new connection, and returns it with the settings by which root mounts it.
-fn open_device() -> io::Result<(OwnedFd, String)> {
-    let device = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
-    let settings = format!(
-        "fd={},rootmode=40000,user_id=0,group_id={}{}",
-        device.as_raw_fd(),
-        getegid().as_raw(),
-        if serves_others() { ",allow_other" } else { "" },
-    );
-    Ok((device, settings))
-}
-
-/// Mounts under the mount that is at `path`. It takes Linux 6.5.
-fn mount_beneath(path: &Path, options: &Options) -> io::Result<OwnedFd> {
-    let (device, mount) = mount_detached(options)?;
-    let beneath = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
-    move_mount(&mount, "", CWD, path, beneath)?;
-    Ok(device)
-}
-
-/// Makes a mount that no path leads to, and that ends when its root is closed. Returns its device and that root.
-pub fn mount_nowhere() -> io::Result<(OwnedFd, OwnedFd)> {
-    let options = Options { source: "probe".into(), ..Options::default() };
-    // Containers often forbid the newer system calls.
-    if let Ok(mounted) = mount_detached(&options) {
-        return Ok(mounted);
-    }
-    let dir = tempfile::tempdir()?;
-    let device = mount(dir.path(), &options)?;
-    let root = rustix::fs::open(dir.path(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
-    unmount(dir.path())?;
-    Ok((device, root?))
-}
-
-fn mount_detached(options: &Options) -> io::Result<(OwnedFd, OwnedFd)> {
-    let (device, settings) = open_device()?;
-    let context = fsopen("fuse", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    fsconfig_set_string(&context, "source", &options.source)?;
-    fsconfig_set_string(&context, "subtype", "allmend")?;
-    for setting in settings.split(',') {
-        match setting.split_once('=') {
-            Some((key, value)) => fsconfig_set_string(&context, key, value)?,
-            None => fsconfig_set_flag(&context, setting)?,
-        }
-    }
-    fsconfig_create(&context)?;
-    let mut flags = MountAttrFlags::MOUNT_ATTR_NOATIME;
-    flags.set(MountAttrFlags::MOUNT_ATTR_RDONLY, options.read_only);
-    flags.set(MountAttrFlags::MOUNT_ATTR_NOSUID, !options.suid);
-    flags.set(MountAttrFlags::MOUNT_ATTR_NODEV, !options.devices);
-    Ok((device, fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, flags)?))
-}
-
-fn mount_directly(path: &Path, options: &Options) -> io::Result<OwnedFd> {
-    let (device, settings) = open_device()?;
-    let data = std::ffi::CString::new(settings)?;
-    let mut flags = MountFlags::NOATIME;
-    flags.set(MountFlags::RDONLY, options.read_only);
-    flags.set(MountFlags::NOSUID, !options.suid);
-    flags.set(MountFlags::NODEV, !options.devices);
-    rustix::mount::mount(&options.source, path, "fuse.allmend", flags, &*data)?;
-    Ok(device)
-}
-
-fn mount_with_helper(path: &Path, options: &Options) -> io::Result<OwnedFd> {
-    let settings = format!(
-        "{},noatime,subtype=allmend,fsname={}",
-        if options.read_only { "ro" } else { "rw" },
-        options.source.replace([',', '\\'], "_"),
-    );
-    // The helper sends the mounted device back over a socket, here its standard input.
-    let (ours, theirs) = UnixStream::pair()?;
-    let mut command = Command::new("fusermount3");
-    command.env("_FUSE_COMMFD", "0").stdin(Stdio::from(OwnedFd::from(theirs)));
-    run_helper(command.args(["-o", &settings, "--"]).arg(path))?;
-
-    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
-    let mut control = RecvAncillaryBuffer::new(&mut space);
-    let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
-    rustix::net::recvmsg(&ours, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?;
-    let device = control.drain().find_map(|message| match message {
-        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
-        _ => None,
-    });
-    device.ok_or_else(|| io::Error::other("fusermount3 sent no device"))
-}
-
-fn unmount(path: &Path) -> io::Result<()> {
-    match geteuid().is_root() {
-        true => Ok(rustix::mount::unmount(path, UnmountFlags::DETACH)?),
-        false => run_helper(Command::new("fusermount3").args(["-u", "-z", "--"]).arg(path)),
-    }
-}
-
-fn unmount_unless_busy(path: &Path) -> io::Result<()> {
-    match geteuid().is_root() {
-        true => Ok(rustix::mount::unmount(path, UnmountFlags::empty())?),
-        false => run_helper(Command::new("fusermount3").args(["-u", "--"]).arg(path)),
-    }
-}
-
-fn run_helper(command: &mut Command) -> io::Result<()> {
-    let output = command.output().map_err(|error| {
-        io::Error::other(format!("cannot run fusermount3 ({error}): install fuse3, or mount as root"))
-    })?;
-    match output.status.success() {
-        true => Ok(()),
-        false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned())),
-    }
 }

@@ -101,7 +101,7 @@ impl Drop for Watchdog {
     }
 }
 
-fn open_abort_file(connection: Connection) -> io::Result<OwnedFd> {
+pub(crate) fn open_abort_file(connection: Connection) -> io::Result<OwnedFd> {
     let flags = OFlags::WRONLY | OFlags::CLOEXEC;
     let path = format!("{}/abort", connection.control_number());
     if let Ok(file) = rustix::fs::open(format!("/sys/fs/fuse/connections/{path}"), flags, Mode::empty()) {
@@ -130,6 +130,7 @@ fn watch(parent: libc::pid_t, [abort, device, ready]: [libc::c_int; 3], notices:
         libc::dup2(device, DEVICE);
         libc::dup2(ready, 2);
         libc::syscall(libc::SYS_close_range, 3, libc::c_uint::MAX, 0);
+        crate::mountpoint::hold_namespace();
         libc::close(2);
         libc::sigaddset(&mut awaited, has_ended);
         libc::sigaddset(&mut awaited, died);

@@ -1,0 +1,174 @@
+//! The calls that mount and unmount. Root makes them itself; anyone else goes through `fusermount3`.
+
+use std::io::{self, IoSliceMut};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::unix::net::UnixStream;
+use std::path::Path;
+use std::process::{Command, Stdio};
+
+use rustix::fs::{CWD, Mode, OFlags};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags};
+use rustix::mount::{fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount};
+use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
+use rustix::process::{getegid, geteuid};
+
+use super::backing::with_block_device;
+use crate::Options;
+use crate::callers::audience::serves_others;
+
+/// The kernel's two types of FUSE mount.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    Plain,
+    /// On a [block device](super::backing). To let go of it waits for the node, unless the connection has ended.
+    Block,
+}
+
+impl Kind {
+    fn name(self) -> &'static str {
+        match self {
+            Self::Plain => "fuse",
+            Self::Block => "fuseblk",
+        }
+    }
+
+    /// Runs `mount` for this kind, or for a plain mount if the machine does not allow that.
+    fn or_plain<T: Send>(
+        self,
+        options: &Options,
+        mount: impl Fn(Self) -> io::Result<T> + Sync,
+    ) -> io::Result<T> {
+        if self == Self::Block {
+            match with_block_device(&options.source, || mount(self)) {
+                Ok(mounted) => return Ok(mounted),
+                Err(error) => {
+                    tracing::warn!("`sync` will not wait for this mount: it has no loop device ({error})")
+                }
+            }
+        }
+        mount(Self::Plain)
+    }
+}
+
+pub fn mount(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> {
+    match geteuid().is_root() {
+        true => kind.or_plain(options, |kind| mount_directly(path, options, kind)),
+        false => mount_with_helper(path, options),
+    }
+}
+
+/// Opens a new connection, and returns it with the settings by which root mounts it.
+fn open_device(kind: Kind) -> io::Result<(OwnedFd, String)> {
+    let device = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
+    let mut settings = format!(
+        "fd={},rootmode=40000,user_id=0,group_id={}{}",
+        device.as_raw_fd(),
+        getegid().as_raw(),
+        if serves_others() { ",allow_other" } else { "" },
+    );
+    if kind == Kind::Block {
+        // As a plain mount has.
+        settings += &format!(",blksize={}", rustix::param::page_size());
+    }
+    Ok((device, settings))
+}
+
+/// Mounts under the mount that is at `path`. It takes Linux 6.5.
+pub fn mount_beneath(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> {
+    let (device, mount) = kind.or_plain(options, |kind| mount_detached(options, kind))?;
+    let beneath = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
+    move_mount(&mount, "", CWD, path, beneath)?;
+    Ok(device)
+}
+
+/// Makes a mount that no path leads to, and that ends when its root is closed. Returns its device and that root.
+pub fn mount_nowhere() -> io::Result<(OwnedFd, OwnedFd)> {
+    let options = Options { source: "probe".into(), ..Options::default() };
+    // Containers often forbid the newer system calls.
+    if let Ok(mounted) = mount_detached(&options, Kind::Plain) {
+        return Ok(mounted);
+    }
+    let dir = tempfile::tempdir()?;
+    let device = mount(dir.path(), &options, Kind::Plain)?;
+    let root = rustix::fs::open(dir.path(), OFlags::PATH | OFlags::CLOEXEC, Mode::empty());
+    unmount(dir.path())?;
+    Ok((device, root?))
+}
+
+fn mount_detached(options: &Options, kind: Kind) -> io::Result<(OwnedFd, OwnedFd)> {
+    let (device, settings) = open_device(kind)?;
+    let context = fsopen(kind.name(), FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_set_string(&context, "source", &options.source)?;
+    fsconfig_set_string(&context, "subtype", "allmend")?;
+    for setting in settings.split(',') {
+        match setting.split_once('=') {
+            Some((key, value)) => fsconfig_set_string(&context, key, value)?,
+            None => fsconfig_set_flag(&context, setting)?,
+        }
+    }
+    fsconfig_create(&context)?;
+    let mut flags = MountAttrFlags::MOUNT_ATTR_NOATIME;
+    flags.set(MountAttrFlags::MOUNT_ATTR_RDONLY, options.read_only);
+    flags.set(MountAttrFlags::MOUNT_ATTR_NOSUID, !options.suid);
+    flags.set(MountAttrFlags::MOUNT_ATTR_NODEV, !options.devices);
+    Ok((device, fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, flags)?))
+}
+
+fn mount_directly(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> {
+    let (device, settings) = open_device(kind)?;
+    let data = std::ffi::CString::new(settings)?;
+    let mut flags = MountFlags::NOATIME;
+    flags.set(MountFlags::RDONLY, options.read_only);
+    flags.set(MountFlags::NOSUID, !options.suid);
+    flags.set(MountFlags::NODEV, !options.devices);
+    rustix::mount::mount(&options.source, path, format!("{}.allmend", kind.name()), flags, &*data)?;
+    Ok(device)
+}
+
+fn mount_with_helper(path: &Path, options: &Options) -> io::Result<OwnedFd> {
+    let settings = format!(
+        "{},noatime,subtype=allmend,fsname={}",
+        if options.read_only { "ro" } else { "rw" },
+        options.source.replace([',', '\\'], "_"),
+    );
+    // The helper sends the mounted device back over a socket, here its standard input.
+    let (ours, theirs) = UnixStream::pair()?;
+    let mut command = Command::new("fusermount3");
+    command.env("_FUSE_COMMFD", "0").stdin(Stdio::from(OwnedFd::from(theirs)));
+    run_helper(command.args(["-o", &settings, "--"]).arg(path))?;
+
+    let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+    let mut control = RecvAncillaryBuffer::new(&mut space);
+    let flags = RecvFlags::CMSG_CLOEXEC | RecvFlags::DONTWAIT;
+    rustix::net::recvmsg(&ours, &mut [IoSliceMut::new(&mut [0])], &mut control, flags)?;
+    let device = control.drain().find_map(|message| match message {
+        RecvAncillaryMessage::ScmRights(mut descriptors) => descriptors.next(),
+        _ => None,
+    });
+    device.ok_or_else(|| io::Error::other("fusermount3 sent no device"))
+}
+
+pub fn unmount(path: &Path) -> io::Result<()> {
+    match geteuid().is_root() {
+        true => Ok(rustix::mount::unmount(path, UnmountFlags::DETACH)?),
+        false => run_helper(Command::new("fusermount3").args(["-u", "-z", "--"]).arg(path)),
+    }
+}
+
+pub fn unmount_unless_busy(path: &Path) -> io::Result<()> {
+    match geteuid().is_root() {
+        true => Ok(rustix::mount::unmount(path, UnmountFlags::empty())?),
+        false => run_helper(Command::new("fusermount3").args(["-u", "--"]).arg(path)),
+    }
+}
+
+fn run_helper(command: &mut Command) -> io::Result<()> {
+    let output = command.output().map_err(|error| {
+        io::Error::other(format!("cannot run fusermount3 ({error}): install fuse3, or mount as root"))
+    })?;
+    match output.status.success() {
+        true => Ok(()),
+        false => Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned())),
+    }
+}
