@@ -25,7 +25,9 @@ But on a disk with one controller, a node that answers its peers may be fenced o
 would turn a dropped connection into a lost mount. So a path stays away for up to 60 s while another serves, and otherwise for up to 3 s.
 No pause follows a connection that the node has ended itself, as after a reset.
 
-It has a cost: where the target asks for 2 s, as LIO does by default, a broken connection on the only path now holds calls for 2 s instead of a few milliseconds.
+At first `DefaultTime2Wait` was heeded on the only path too. 3,000 simulated seeds passed, but `torture --nodes 4 --rate 500 --duration 60s --seed 4` did not: a node was killed during such a pause, and lost an unclosed
+write that was 2.15 s old, where a second is promised. LIO asks for 2 s by default, so every broken connection would have cost that. A node without a serving path now logs in again at once.
+It still waits if the target has announced the drop of every path, since that is an outage of the disk. The stand-in announces only the drops that it means, and no longer those of `lost_answer_rate`, which stand for accidents.
 
 ABORTED COMMAND and BUSY were repeated every 5 ms for ever. The pause now doubles up to 320 ms. They are still never an error, since a failover can look just so.
 

@@ -60,6 +60,8 @@ pub(crate) struct Path {
     pub changed_at: Cell<Instant>,
     /// How long the target has asked it to wait before the next login (Time2Wait).
     pub time_to_wait: Cell<Duration>,
+    /// Whether the target named that time as it dropped the connection, and not merely as a default.
+    pub is_dismissed: Cell<bool>,
     pub queue: RefCell<Queue>,
     /// Tells the connection to look at the queue, and whether it is to end.
     pub work: Notify,
@@ -122,6 +124,7 @@ impl Session {
             is_surplus: Cell::new(false),
             changed_at: Cell::new(now()),
             time_to_wait: Cell::default(),
+            is_dismissed: Cell::new(false),
             queue: RefCell::default(),
             work: Notify::new(),
             state: Cell::new(State::Untried),
@@ -287,15 +290,30 @@ impl Path {
         harmless.into_iter().rev().for_each(|command| session.reissue(self, command));
     }
 
+    /// Waits as the target has asked, while another path serves. Without one, nothing becomes durable. So then it
+    /// waits only briefly, and only if the target has dropped every path on purpose.
+    async fn heed_time_to_wait(&self, session: &Session) {
+        let asked = self.time_to_wait.take().min(RESPITE_MAX);
+        if !asked.is_zero() {
+            let brief = asked.min(RESPITE_MAX_ON_THE_ONLY_PATH);
+            let is_meant = || session.all_paths().iter().all(|path| path.is_dismissed.get());
+            let _ =
+                allmend_env::timeout(brief, session.until(|| !session.has_carrier() && !is_meant())).await;
+            let _ = allmend_env::timeout(asked - brief, session.until(|| !session.has_carrier())).await;
+        }
+        self.is_dismissed.set(false);
+    }
+
     /// Tries to log in until that succeeds. `None` if there is no point in it any more.
     async fn connect(self: &Rc<Self>, session: &Rc<Session>) -> Option<Link> {
         let (mut pause, mut reported) = (RECONNECT_PAUSE_MIN, String::new());
+        self.heed_time_to_wait(session).await;
         let mut is_patient = self.state.get() == State::Untried;
         loop {
             if self.state.get() != State::Untried {
                 // At random, so that a farm does not knock in step.
                 let pause = pause / 2 + pause * (random() % 512) as u32 / 1024;
-                stay_away(session, self.time_to_wait.take() + pause).await;
+                stay_away(session, pause).await;
             }
             if session.closed.get() || session.fence.get() == Fence::Lost {
                 return None;
@@ -391,7 +409,6 @@ impl Path {
 async fn stay_away(session: &Session, pause: Duration) {
     sleep(pause.min(RESPITE_MAX_ON_THE_ONLY_PATH)).await;
     if let Some(rest) = pause.min(RESPITE_MAX).checked_sub(RESPITE_MAX_ON_THE_ONLY_PATH) {
-        let is_needed = || !session.paths.borrow().iter().any(|path| session.is_carrier(path));
-        let _ = allmend_env::timeout(rest, session.until(is_needed)).await;
+        let _ = allmend_env::timeout(rest, session.until(|| !session.has_carrier())).await;
     }
 }

@@ -127,6 +127,10 @@ impl Session {
         self.paths.borrow().len() + self.choice.spares.borrow().len() > 1
     }
 
+    pub fn has_carrier(&self) -> bool {
+        !self.carriers.borrow().is_empty()
+    }
+
     pub fn is_carrier(&self, path: &Rc<Path>) -> bool {
         self.carriers.borrow().iter().any(|carrier| Rc::ptr_eq(carrier, path))
     }

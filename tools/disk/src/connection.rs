@@ -121,13 +121,13 @@ pub(crate) async fn serve(
             None => std::future::pending().await,
         }
     };
-    let result = tokio::select! {
+    let (result, is_meant) = tokio::select! {
         biased;
-        () = hung_up => Err(io::Error::other("it was superseded, or told to end")),
-        result = connection.run(&mut inbox, &mut reader, &mut writer) => result,
+        () = hung_up => (Err(io::Error::other("it was superseded, or told to end")), true),
+        result = connection.run(&mut inbox, &mut reader, &mut writer) => (result, false),
     };
     connection.session.iter().for_each(|session| session.ended.set(true));
-    let is_announced = result.is_err() && connection.announce_drop();
+    let is_announced = is_meant && connection.announce_drop();
     if is_announced || result.as_ref().err().is_none_or(|error| error.kind() == io::ErrorKind::InvalidData) {
         // That message, the answer to a logout, or the reject that says what was wrong.
         let _ = timeout(FAREWELL_TIMEOUT, connection.answers.outbox.send_all(&mut writer)).await;

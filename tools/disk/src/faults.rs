@@ -98,7 +98,7 @@ pub struct Faults {
     pub lists_portals_only_in_discovery: bool,
     /// Initiators are asked to wait this long before they log in again, if a connection breaks.
     pub time_to_wait_s: u16,
-    /// That time is named in a message before the disk drops a connection, instead of at the login.
+    /// That time is named in a message before the disk drops a connection on purpose, instead of at the login.
     pub announces_drops: bool,
     /// Reads and writes that take effect, and are answered with ABORTED COMMAND.
     pub aborted_command_rate: f64,

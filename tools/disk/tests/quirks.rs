@@ -89,10 +89,16 @@ fn larger_sectors_are_said_to_be_unsupported() {
 }
 
 #[test]
-fn a_new_login_waits_as_long_as_the_target_has_asked_but_not_until_the_node_would_be_fenced() {
-    for (controllers, asked_s, waited_s) in [(1, 2, 2), (1, 20, 3), (2, 20, 20)] {
-        simulate(8, async || {
-            let announces_drops = pick(&[false, true]);
+fn a_new_login_waits_as_long_as_the_target_has_asked_unless_the_node_needs_the_path() {
+    const ANNOUNCED: bool = true;
+    for (controllers, announces_drops, asked_s, waited_s) in [
+        (2, ANNOUNCED, 20, 20),
+        (2, !ANNOUNCED, 20, 20),
+        (1, ANNOUNCED, 2, 2),
+        (1, ANNOUNCED, 20, 3),
+        (1, !ANNOUNCED, 2, 0),
+    ] {
+        simulate(4, async || {
             let array = new_array(
                 controllers,
                 Faults { time_to_wait_s: asked_s, announces_drops, ..Faults::default() },
