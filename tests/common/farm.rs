@@ -7,20 +7,18 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, ExitStatus};
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::sync::mpsc::Sender;
-use std::sync::{Arc, Mutex, Once, Weak};
+use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
-use rustix::mount::{UnmountFlags, unmount};
+use allmend_rig::network::{cut_command, keep_command};
+use allmend_rig::{Cluster, Launcher, clear_mounts};
 
-use super::network::{self, DISK_ADDRESS, Network};
-use super::process::tethered;
-use super::{Node, Process, Signal, hangs};
+use super::network::{self, DISK_ADDRESS};
+use super::process::{FarmLauncher, tethered};
+use super::{Node, PATIENCE, Process, Signal, hangs};
 
 /// A node that keeps its event loop busy for longer, and so would lose its lease, panics.
 const TURN_MAX_MS: &str = "500";
-
-/// Every node ever started, with its index.
-type Incarnations = Mutex<Vec<(usize, Arc<Node>)>>;
 
 /// How to build a [`Farm`].
 #[derive(Clone)]
@@ -64,10 +62,10 @@ pub struct Outcome {
 pub struct Farm {
     setup: Setup,
     dir: PathBuf,
-    network: Option<Network>,
+    cluster: Arc<Cluster<FarmLauncher>>,
     url: Mutex<String>,
-    disk: Mutex<Option<Arc<Process>>>,
-    nodes: Arc<Incarnations>,
+    /// Every node ever started, with its index.
+    nodes: Mutex<Vec<(usize, Arc<Node>)>>,
     _timer: Sender<()>,
 }
 
@@ -111,11 +109,16 @@ impl Farm {
         SWEPT.call_once(remove_abandoned_farms);
         let dir = scratch().join(format!("{}{}-{}", prefix(), std::process::id(), next_number()));
         fs::create_dir_all(dir.join("log")).unwrap();
-        let nodes = Arc::default();
-        let doomed = Arc::downgrade(&nodes);
-        let _timer = hangs::watch(&dir, setup.time_limit, move || kill_all(&doomed));
-        let network = setup.private_network.then(|| Network::new(&dir.join("network")));
-        Self { setup, dir, network, url: Mutex::default(), disk: Mutex::default(), nodes, _timer }
+        let network = setup.private_network.then(|| Process::start(keep_command(), &dir.join("network")));
+        if let Some(keeper) = &network {
+            keeper.wait_for_log("ready");
+        }
+        let cluster = Arc::new(Cluster::new(FarmLauncher { dir: dir.clone(), network }, &dir));
+        let doomed = Arc::downgrade(&cluster);
+        let _timer = hangs::watch(&dir, setup.time_limit, move || {
+            doomed.upgrade().inspect(|cluster| cluster.kill_nodes());
+        });
+        Self { setup, dir, cluster, url: Mutex::default(), nodes: Mutex::default(), _timer }
     }
 
     pub fn dir(&self) -> &Path {
@@ -127,21 +130,18 @@ impl Farm {
     }
 
     pub fn disk(&self) -> Arc<Process> {
-        self.disk.lock().unwrap().clone().expect("a disk was started")
+        Arc::new(Process::new(self.cluster.disk().expect("a disk was started")))
     }
 
     /// Starts the disk; or starts it again, on the same port, once it has been killed.
     pub fn start_disk(&self) {
         let url = self.url();
-        let fresh = format!("{}:0", if self.network.is_some() { DISK_ADDRESS } else { "127.0.0.1" });
+        let fresh = format!("{}:0", if self.setup.private_network { DISK_ADDRESS } else { "127.0.0.1" });
         let listen = url.strip_prefix("iscsi://").map_or(&*fresh, |rest| rest.split('/').next().unwrap());
-        let mut command = allmend(["disk", "serve", "--size", self.setup.size, "--listen", listen, "--dir"]);
-        command.arg(self.dir.join("disk")).args(&self.setup.disk_options);
-        let disk = self.launch(command, "log/disk");
-        let line = disk.wait_for_log("iscsi://");
-        *self.url.lock().unwrap() =
-            line.split(' ').find(|word| word.starts_with("iscsi://")).unwrap().to_owned();
-        *self.disk.lock().unwrap() = Some(Arc::new(disk));
+        let mut command = self.cluster.disk_command("serve");
+        command.args(["--size", self.setup.size, "--listen", listen]).args(&self.setup.disk_options);
+        self.cluster.start_disk(command).unwrap();
+        *self.url.lock().unwrap() = self.cluster.wait_for_disk(PATIENCE).unwrap();
     }
 
     /// The disk's address and port.
@@ -209,36 +209,29 @@ impl Farm {
         let table = self.dir.join(format!("failpoints-{}", next_number()));
         fs::write(&table, failpoints).unwrap();
         let url = self.url().replace(DISK_ADDRESS, &network::disk_path(index));
-        let mut command = allmend(["mount", &url, "--name", name]);
-        command.env("ALLMEND_TURN_MAX_MS", TURN_MAX_MS);
-        if self.network.is_some() {
-            command.args(["--listen", &format!("{}:0", network::address(index))]);
-        }
-        adjust(command.arg(&mount).args(&self.setup.mount_options).env("ALLMEND_FAILPOINTS", &table));
-        let process = self.launch(command, &format!("log/node{index}"));
-        let node = Arc::new(Node { process, mount, failpoints: table });
+        let process = self.cluster.start_node(&url, &mount, name, &format!("node{index}"), |command| {
+            command.env("ALLMEND_TURN_MAX_MS", TURN_MAX_MS).env("ALLMEND_FAILPOINTS", &table);
+            if self.setup.private_network {
+                command.args(["--listen", &format!("{}:0", network::address(index))]);
+            }
+            adjust(command.args(&self.setup.mount_options));
+        });
+        let node = Arc::new(Node { process: Process::new(process.unwrap()), mount, failpoints: table });
         self.nodes.lock().unwrap().push((index, node.clone()));
         node
     }
 
     /// Starts any program. Use this and not [`Command::spawn`], whose child inherits files on mounts.
     pub fn start(&self, command: Command) -> Process {
-        self.launch(command, &format!("output-{}", next_number()))
-    }
-
-    fn launch(&self, command: Command, log: &str) -> Process {
-        Process::start_beside(
-            self.network.as_ref().map(|network| &network.anchor),
-            command,
-            &self.dir.join(log),
-        )
+        let log = self.dir.join(format!("output-{}", next_number()));
+        Process::new(self.cluster.launcher.start(command, &log).unwrap())
     }
 
     /// Silently drops what the first addresses of each pair send to the second. It replaces any earlier cut.
     #[track_caller]
     pub fn cut(&self, links: &[(&[String], &[String])]) {
-        assert!(self.network.is_some(), "only a private network may be cut");
-        self.run_command(network::cut(links)).expect_success();
+        assert!(self.setup.private_network, "only a private network may be cut");
+        self.run_command(cut_command(links)).expect_success();
     }
 
     #[track_caller]
@@ -305,10 +298,7 @@ impl Outcome {
 
 impl Drop for Farm {
     fn drop(&mut self) {
-        let nodes = std::mem::take(&mut *self.nodes.lock().unwrap_or_else(|poisoned| poisoned.into_inner()));
-        nodes.iter().for_each(|node| node.1.signal(Signal::KILL));
-        drop(nodes);
-        drop(std::mem::take(&mut self.disk));
+        self.cluster.tear_down();
         if std::thread::panicking() {
             eprint!("{}", hangs::logs(&self.dir));
         }
@@ -346,16 +336,9 @@ fn scratch() -> PathBuf {
     std::env::var_os("ALLMEND_TEST_DIR").map_or_else(|| "/dev/shm".into(), PathBuf::from)
 }
 
-fn kill_all(nodes: &Weak<Incarnations>) {
-    if let Some(nodes) = nodes.upgrade() {
-        nodes.lock().unwrap().iter().for_each(|node| node.1.signal(Signal::KILL));
-    }
-}
-
 fn remove_farm(dir: &Path) {
     for mount in fs::read_dir(dir.join("mnt")).into_iter().flatten().flatten() {
-        while unmount(mount.path(), UnmountFlags::DETACH | UnmountFlags::FORCE).is_ok() {}
-        _ = allmend_mount::clear_dead(&mount.path());
+        clear_mounts(&mount.path());
     }
     let _ = fs::remove_dir_all(dir);
 }

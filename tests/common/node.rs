@@ -35,7 +35,7 @@ impl Node {
 
     #[track_caller]
     pub fn wait_until_mounted(&self) {
-        self.wait_for_log(" mounted ");
+        self.wait_for_log(allmend_rig::MOUNTED);
     }
 
     /// Replaces its failpoints with these lines of `name kill|stop|hold|sleep:MS [skip-count]`.

@@ -7,18 +7,19 @@ use std::fs::{self, DirBuilder, File};
 use std::io::Write;
 use std::net::SocketAddr;
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
-use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, ExitCode, Stdio};
+use std::process::{Command, ExitCode};
+use std::sync::Arc;
 use std::time::Duration;
 
 use allmend_env::{now, random, sleep};
 use allmend_format::SuperblockError;
 use allmend_fs::VolumeError;
 use allmend_iscsi::{Options, Url};
-use anyhow::{Context, Result, bail, ensure};
+use allmend_rig::{Cluster, Launcher, MOUNTED, Process, Program};
+use anyhow::{Context, Result, anyhow, ensure};
 use rustix::io::Errno;
-use rustix::process::{Pid, Signal, kill_process};
+use rustix::process::{Signal, kill_process};
 
 use crate::connect::read_chap;
 use crate::process::{LOG_FILTER, complain, print, quit_signal};
@@ -89,7 +90,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let dir = fs::canonicalize(&args.dir)?;
     let lock = File::open(&dir)?;
     ensure!(lock.try_lock().is_ok(), "`allmend up` is running in {} already; stop it first", dir.display());
-    let mut farm = Farm { args, dir, url: None, disk: None, nodes: Vec::new() };
+    let program = Program { binary: std::env::current_exe()?, logs: dir.join("log") };
+    let cluster = Cluster::new(ThisProgram(program), &dir);
+    let mut farm = Farm { args, dir, cluster, url: None, disk: None, nodes: Vec::new() };
     allmend_env::block_on(async {
         refuse_leftovers(&farm.dir).await?;
         let quit = quit_signal()?;
@@ -128,9 +131,10 @@ async fn refuse_leftovers(dir: &Path) -> Result<()> {
 struct Farm {
     args: Args,
     dir: PathBuf,
+    cluster: Cluster<ThisProgram>,
     url: Option<Url>,
-    disk: Option<Process>,
-    nodes: Vec<Process>,
+    disk: Option<Member>,
+    nodes: Vec<Member>,
 }
 
 impl Farm {
@@ -145,17 +149,15 @@ impl Farm {
                 fs::create_dir_all(&mount)?;
             }
             let name = format!("node{index}");
-            let mut command = allmend(["mount", &url.to_string(), "--name", &name])?;
-            // Not as a flag, which the mount options might give a second time.
-            command.envs(self.chap_file().map(|file| ("ALLMEND_CHAP_FILE", file)));
-            self.nodes.push(Process::start(
-                &self.dir,
-                &name,
-                command.arg(mount).args(&self.args.mount_options),
-            )?);
+            let node = self.cluster.start_node(&url.to_string(), &mount, &name, &name, |command| {
+                // Not as a flag, which the mount options might give a second time.
+                command.envs(self.chap_file().map(|file| ("ALLMEND_CHAP_FILE", file)));
+                command.args(&self.args.mount_options);
+            })?;
+            self.nodes.push(Member::new(&self.dir, &name, node)?);
         }
         for node in &mut self.nodes {
-            node.wait_for_word("mounted").await?;
+            node.wait_until_mounted().await?;
         }
         self.welcome(&url, began.elapsed());
         loop {
@@ -194,9 +196,9 @@ impl Farm {
     }
 
     async fn start_disk(&mut self) -> Result<Url> {
-        let data = self.dir.join("disk");
-        let mut command = allmend(["disk", "serve", "--dir"])?;
-        command.arg(&data).args(self.chap_file().iter().flat_map(|file| [Path::new("--chap-file"), file]));
+        let data = self.cluster.disk_dir();
+        let mut command = self.cluster.disk_command("serve");
+        command.args(self.chap_file().iter().flat_map(|file| [Path::new("--chap-file"), file]));
         command.args(self.args.listen.iter().map(|address| format!("--listen={address}")));
         if self.is_private() {
             command.arg("--private");
@@ -214,8 +216,9 @@ impl Farm {
         if let Some(size) = self.args.size.or(is_new.then_some(DEFAULT_SIZE_BYTES)) {
             command.args(["--size", &size.to_string()]);
         }
-        let disk = self.disk.insert(Process::start(&self.dir, "disk", &mut command)?);
-        let url = disk.wait_for_word("iscsi://").await?;
+        let disk = self.disk.insert(Member::new(&self.dir, "disk", self.cluster.start_disk(command)?)?);
+        let url = poll(|| self.cluster.disk_url()).await?;
+        disk.is_up = true;
         fs::write(self.dir.join("url"), format!("{url}\n"))?;
         Ok(url.parse()?)
     }
@@ -302,7 +305,7 @@ impl Farm {
     async fn stop(&mut self) -> Vec<String> {
         let mut troubles = Vec::new();
         self.nodes.retain_mut(|node| !node.report_exit());
-        self.nodes.iter().for_each(Process::ask_to_stop);
+        self.nodes.iter().for_each(Member::ask_to_stop);
         let deadline = now() + if self.disk.is_some() { STOP_MAX } else { Duration::ZERO };
         for node in self.nodes.drain(..) {
             troubles.extend(node.reap(deadline).await);
@@ -324,83 +327,96 @@ impl Farm {
     }
 }
 
-fn allmend<const N: usize>(arguments: [&str; N]) -> Result<Command> {
-    let mut command = Command::new(std::env::current_exe()?);
-    command.args(arguments);
-    // A node's log is how it is known to be up, so that line must pass whatever the filter.
-    if let Ok(filter) = std::env::var(LOG_FILTER) {
-        command.env(LOG_FILTER, format!("{filter},allmend::mount=info"));
+/// Waits until `look` finds something, and lets Ctrl-C in meanwhile.
+async fn poll<T>(look: impl Fn() -> Result<Option<T>>) -> Result<T> {
+    loop {
+        if let Some(found) = look()? {
+            return Ok(found);
+        }
+        sleep(POLL).await;
     }
-    Ok(command)
 }
 
-/// One `allmend` process, with its log and its pid file.
-struct Process {
+/// Runs the other subcommands, each with a new log that only its owner can read.
+struct ThisProgram(Program);
+
+impl Launcher for ThisProgram {
+    fn allmend(&self) -> Command {
+        let mut command = self.0.allmend();
+        // A node's log is how it is known to be up, so that line must pass whatever the filter.
+        if let Ok(filter) = std::env::var(LOG_FILTER) {
+            command.env(LOG_FILTER, format!("{filter},allmend::mount=info"));
+        }
+        command
+    }
+
+    fn log(&self, name: &str) -> PathBuf {
+        self.0.log(name)
+    }
+
+    fn start(&self, command: Command, log: &Path) -> Result<Process> {
+        // The last run's log may be the only account of why it ended.
+        let _ = fs::rename(log, log.with_extension("log.old"));
+        File::options().write(true).create(true).truncate(true).mode(0o600).open(log)?;
+        self.0.start(command, log)
+    }
+}
+
+/// The disk or a node, with its pid file. It is killed if this process is, and the next run then recovers, as after
+/// a power cut.
+struct Member {
     name: String,
-    child: Child,
-    log: PathBuf,
+    process: Arc<Process>,
     pid_file: PathBuf,
     /// One that is stopped before this may fail, and has nothing to lose.
     is_up: bool,
 }
 
-impl Process {
-    fn start(dir: &Path, name: &str, command: &mut Command) -> Result<Self> {
-        let (log, pid_file) = (dir.join(format!("log/{name}.log")), dir.join("pid").join(name));
-        // The last run's log may be the only account of why it ended.
-        let _ = fs::rename(&log, log.with_extension("log.old"));
-        let output = File::options().write(true).create(true).truncate(true).mode(0o600).open(&log)?;
-        // In a group of its own, or Ctrl-C would stop the disk before the nodes have left.
-        command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output).process_group(0);
-        end_with_us(command);
-        let child = command.spawn().with_context(|| format!("cannot start {name}"))?;
-        fs::write(&pid_file, format!("{}\n", child.id()))?;
-        Ok(Self { name: name.to_owned(), child, log, pid_file, is_up: false })
+impl Member {
+    fn new(dir: &Path, name: &str, process: Arc<Process>) -> Result<Self> {
+        let pid_file = dir.join("pid").join(name);
+        fs::write(&pid_file, format!("{}\n", process.pid()))?;
+        Ok(Self { name: name.to_owned(), process, pid_file, is_up: false })
     }
 
-    /// Waits for the log to have a word that starts with `prefix`, and returns it.
-    async fn wait_for_word(&mut self, prefix: &str) -> Result<String> {
-        loop {
-            let exited = self.child.try_wait()?;
-            let log = String::from_utf8_lossy(&fs::read(&self.log)?).into_owned();
-            if let Some(status) = exited {
-                bail!("{} did not start ({status}):\n{}", self.name, log.trim_end());
-            }
-            let whole_lines = &log[..log.rfind('\n').unwrap_or(0)];
-            if let Some(word) = whole_lines.split_whitespace().find(|word| word.starts_with(prefix)) {
-                self.is_up = true;
-                return Ok(word.to_owned());
-            }
-            sleep(POLL).await;
-        }
+    async fn wait_until_mounted(&mut self) -> Result<()> {
+        let Self { name, process, .. } = &*self;
+        let ended = |status| anyhow!("{name} did not start ({status}):\n{}", process.log().trim_end());
+        poll(|| process.find_line(MOUNTED).map_err(ended)).await?;
+        self.is_up = true;
+        Ok(())
     }
 
     /// Returns whether it has exited, and says so if it has.
     fn report_exit(&mut self) -> bool {
-        let Ok(Some(status)) = self.child.try_wait() else { return false };
-        let _ = print(format_args!("{} has ended ({status}); see {}", self.name, self.log.display()));
+        let Some(status) = self.process.exit_status() else { return false };
+        let _ = print(format_args!(
+            "{} has ended ({status}); see {}",
+            self.name,
+            self.process.log_path().display()
+        ));
         true
     }
 
     fn ask_to_stop(&self) {
         for signal in [Signal::TERM, Signal::CONT] {
-            let _ = kill_process(Pid::from_child(&self.child), signal);
+            self.process.signal(signal);
         }
     }
 
     /// Says what has gone wrong, unless it has ended cleanly.
-    async fn reap(mut self, deadline: allmend_env::Instant) -> Option<String> {
+    async fn reap(self, deadline: allmend_env::Instant) -> Option<String> {
         let mut is_killed = false;
-        while matches!(self.child.try_wait(), Ok(None)) {
+        while self.process.exit_status().is_none() {
             if now() > deadline {
-                let _ = self.child.kill();
+                self.process.signal(Signal::KILL);
                 is_killed = true;
             }
             sleep(POLL).await;
         }
-        match self.child.try_wait() {
+        match self.process.exit_status() {
             _ if is_killed => Some(format!("had to kill {}", self.name)),
-            Ok(Some(status)) if self.is_up && !status.success() => {
+            Some(status) if self.is_up && !status.success() => {
                 Some(format!("{} did not stop cleanly ({status})", self.name))
             }
             _ => None,
@@ -408,15 +424,8 @@ impl Process {
     }
 }
 
-impl Drop for Process {
+impl Drop for Member {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.pid_file);
     }
-}
-
-/// Has the child killed if this process is. The next run then recovers, as after a power cut.
-#[allow(unsafe_code)]
-fn end_with_us(command: &mut Command) {
-    // SAFETY: the closure makes one system call and touches no memory.
-    unsafe { command.pre_exec(|| Ok(rustix::process::set_parent_process_death_signal(Some(Signal::KILL))?)) };
 }

@@ -1,16 +1,15 @@
 //! A disk, a new volume and its mounts, all on this machine and all gone when this is dropped.
 //!
-//! It reads the mount table, and never calls into a mount from this thread: a stopped one would hang it.
+//! It never calls into a mount from this thread: a stopped one would hang it.
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
+use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use allmend_mount::MountTable;
-use allmend_torture::{Process, clear_mounts, until};
-use anyhow::{Context, Result, ensure};
+use allmend_rig::{Launcher, Process, Program, clear_mounts, is_mounted, until};
+use anyhow::{Result, ensure};
 use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 use tempfile::TempDir;
@@ -19,33 +18,32 @@ use crate::options::Options;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const UNMOUNT_PATIENCE: Duration = Duration::from_secs(30);
+const DYING_MAX: Duration = Duration::from_secs(5);
 const FSCK_PATIENCE: Duration = Duration::from_secs(600);
 
 pub struct Cluster<'a> {
     options: &'a Options,
-    binary: &'a Path,
-    logs: &'a Path,
+    rig: allmend_rig::Cluster,
     url: String,
     pub mounts: Vec<PathBuf>,
-    pub nodes: Vec<Process>,
-    pub disk: Process,
+    pub nodes: Vec<Arc<Process>>,
+    pub disk: Arc<Process>,
     /// Dropped last.
     _dir: TempDir,
 }
 
 impl<'a> Cluster<'a> {
-    pub fn start(options: &'a Options, binary: &'a Path, logs: &'a Path) -> Result<Self> {
+    pub fn start(options: &'a Options, binary: &Path, logs: &Path) -> Result<Self> {
         let dir =
             tempfile::Builder::new().prefix("allmend-measure.").tempdir_in(options.dir.canonicalize()?)?;
         let mounts = (0..options.nodes).map(|node| dir.path().join(format!("node{node}"))).collect();
-        let (disk, url) = start_disk(options, binary, dir.path(), &logs.join("disk.log"))?;
-        let mut cluster = Cluster { options, binary, logs, url, mounts, nodes: Vec::new(), disk, _dir: dir };
+        let rig = allmend_rig::Cluster::new(Program { binary: binary.into(), logs: logs.into() }, dir.path());
+        let disk = start_disk(&rig, options)?;
+        let url = rig.wait_for_disk(PATIENCE)?;
+        let slots = options.slots.unwrap_or((options.nodes * 5 / 4).max(256));
+        rig.format(&url, slots, &options.journal_size, PATIENCE)?;
 
-        let slots = options.slots.unwrap_or((options.nodes * 5 / 4).max(256)).to_string();
-        let mut mkfs = Command::new(binary);
-        mkfs.args(["mkfs", &cluster.url, "--slots", &slots, "--journal-size", &options.journal_size]);
-        let (status, output) = Process::run(&mut mkfs, &logs.join("mkfs.log"), PATIENCE)?;
-        ensure!(status.success(), "mkfs failed: {output}");
+        let mut cluster = Cluster { options, rig, url, mounts, nodes: Vec::new(), disk, _dir: dir };
         for node in 0..options.nodes {
             fs::create_dir(&cluster.mounts[node])?;
             fs::write(cluster.log(node), "")?;
@@ -56,17 +54,18 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn log(&self, node: usize) -> PathBuf {
-        self.logs.join(format!("node{node}.log"))
+        self.rig.launcher.log(&format!("node{node}"))
     }
 
-    fn start_node(&self, node: usize) -> Result<Process> {
-        let mut command = Command::new(self.binary);
-        command.args(["mount", &self.url]).arg(&self.mounts[node]).args(["--name", &format!("node{node}")]);
-        if let Some(latency) = self.options.latency {
-            command.args(["--peer-latency-us", &latency.as_micros().to_string()]);
-        }
-        command.args(self.options.fill_journals.map(|_| "--put-off-checkpoints"));
-        Process::start(command.args(self.options.mount_args.split_whitespace()), &self.log(node))
+    fn start_node(&self, node: usize) -> Result<Arc<Process>> {
+        let name = format!("node{node}");
+        self.rig.start_node(&self.url, &self.mounts[node], &name, &name, |command| {
+            if let Some(latency) = self.options.latency {
+                command.args(["--peer-latency-us", &latency.as_micros().to_string()]);
+            }
+            command.args(self.options.fill_journals.map(|_| "--put-off-checkpoints"));
+            command.args(self.options.mount_args.split_whitespace());
+        })
     }
 
     /// Ends whatever is left of the node, and starts it again.
@@ -78,10 +77,13 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn wait_for_mount(&mut self, node: usize) -> Result<()> {
-        let (dir, process) = (&self.mounts[node], &mut self.nodes[node]);
-        let mounted = || MountTable::read().is_ok_and(|table| table.iter().any(|it| it.dir() == *dir));
-        until(PATIENCE, || mounted() || process.exit().is_some());
-        ensure!(mounted() && process.exit().is_none(), "node {node} did not mount: {}", process.last_words());
+        let (mounted, process) = (|| is_mounted(&self.mounts[node]), &self.nodes[node]);
+        until(PATIENCE, || mounted() || process.exit_status().is_some());
+        ensure!(
+            mounted() && process.exit_status().is_none(),
+            "node {node} did not mount: {}",
+            process.last_words()
+        );
         Ok(())
     }
 
@@ -90,9 +92,9 @@ impl<'a> Cluster<'a> {
         for mount in nodes.iter().map(|&node| self.mounts[node].clone()) {
             thread::spawn(move || until(UNMOUNT_PATIENCE, || unmount(&mount, UnmountFlags::empty()).is_ok()));
         }
-        until(PATIENCE, || nodes.iter().all(|&node| self.nodes[node].exit().is_some()));
-        let has_left = |process: &mut Process| process.exit().is_some_and(|status| status.success());
-        let failed: Vec<_> = nodes.iter().filter(|&&node| !has_left(&mut self.nodes[node])).collect();
+        until(PATIENCE, || nodes.iter().all(|&node| self.nodes[node].exit_status().is_some()));
+        let has_left = |process: &Process| process.exit_status().is_some_and(|status| status.success());
+        let failed: Vec<_> = nodes.iter().filter(|&&node| !has_left(&self.nodes[node])).collect();
         ensure!(failed.is_empty(), "nodes {failed:?} did not leave cleanly");
         Ok(())
     }
@@ -100,19 +102,19 @@ impl<'a> Cluster<'a> {
     /// Has every node leave, and checks the volume. Returns what went wrong.
     pub fn stop_and_check(&mut self) -> Vec<anyhow::Error> {
         let (up, died): (Vec<_>, Vec<_>) =
-            (0..self.nodes.len()).partition(|&n| self.nodes[n].exit().is_none());
+            (0..self.nodes.len()).partition(|&n| self.nodes[n].exit_status().is_none());
         let death = |node: usize| anyhow::anyhow!("node {node} died: {}", self.nodes[node].last_words());
         let mut troubles: Vec<_> = died.into_iter().map(death).collect();
         troubles.extend(self.leave(&up).err());
-        self.nodes.clear();
+        self.rig.kill_nodes();
+        self.nodes.iter().for_each(|node| _ = node.wait_for_exit(DYING_MAX));
         troubles.extend(self.fsck().err());
         troubles
     }
 
     fn fsck(&self) -> Result<()> {
-        let mut command = Command::new(self.binary);
-        let log = self.logs.join("fsck.log");
-        let (status, output) = Process::run(command.args(["fsck", &self.url]), &log, FSCK_PATIENCE)?;
+        let command = self.rig.volume_command("fsck", &self.url, &[]);
+        let (status, output) = self.rig.run("fsck", command, FSCK_PATIENCE)?;
         ensure!(status.success(), "fsck failed: {}", output.lines().last().unwrap_or_default());
         Ok(())
     }
@@ -120,27 +122,18 @@ impl<'a> Cluster<'a> {
 
 impl Drop for Cluster<'_> {
     fn drop(&mut self) {
-        self.nodes.iter_mut().for_each(|node| node.signal(Signal::KILL));
-        self.mounts.iter().for_each(|mount| clear_mounts(mount));
+        self.rig.tear_down();
     }
 }
 
-/// Returns the disk and its URL.
-fn start_disk(options: &Options, binary: &Path, dir: &Path, log: &Path) -> Result<(Process, String)> {
-    let mut command = Command::new(binary);
-    command.args(["disk", "serve", "--listen", "127.0.0.1:0", "--size", &options.size, "--dir"]);
-    command.arg(dir.join("disk")).args(options.disk_args.split_whitespace());
+fn start_disk(rig: &allmend_rig::Cluster, options: &Options) -> Result<Arc<Process>> {
+    let mut command = rig.disk_command("serve");
+    command
+        .args(["--listen", "127.0.0.1:0", "--size", &options.size])
+        .args(options.disk_args.split_whitespace());
     if let Some(latency) = options.latency {
         command.args(["--fault", &format!("latency_us={}", latency.as_micros())]);
     }
-    fs::write(log, "")?;
-    let mut disk = Process::start(&mut command, log)?;
-    let url = || {
-        let text = fs::read_to_string(log).ok()?;
-        let line = text.split_inclusive('\n').find(|line| line.starts_with("iscsi://"))?;
-        line.strip_suffix('\n').map(String::from)
-    };
-    until(PATIENCE, || url().is_some() || disk.exit().is_some());
-    let url = url().with_context(|| format!("the disk did not start: {}", disk.last_words()))?;
-    Ok((disk, url))
+    fs::write(rig.launcher.log("disk"), "")?;
+    rig.start_disk(command)
 }

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
-use allmend_torture::until;
+use allmend_rig::until;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 
@@ -66,9 +66,12 @@ fn hit(
     }
     std::thread::sleep(Duration::from_secs(down_s.unwrap_or(usual_down_s)));
     for &node in victims {
-        let process = &mut cluster.nodes[node];
+        let process = &cluster.nodes[node];
         process.signal(Signal::CONT);
-        ensure!(until(FENCED_PATIENCE, || process.exit().is_some()), "node {node} ran on after its pause");
+        ensure!(
+            until(FENCED_PATIENCE, || process.exit_status().is_some()),
+            "node {node} ran on after its pause"
+        );
         cluster.restart(node)?;
     }
     victims.iter().try_for_each(|&node| {

@@ -10,7 +10,7 @@ use std::process::Command;
 use std::time::{Duration, Instant};
 
 use allmend_bench::{Record, Report};
-use allmend_torture::{Process, until};
+use allmend_rig::{Process, until};
 use anyhow::{Result, anyhow};
 
 use crate::cluster::Cluster;
@@ -126,7 +126,7 @@ struct Bench<'a> {
 
 impl Bench<'_> {
     fn stage(&mut self) -> Stage {
-        let over = self.process.exit().is_some() || self.trial.interrupt.has_come();
+        let over = self.process.exit_status().is_some() || self.trial.interrupt.has_come();
         let _none_yet = self.log.read_to_string(&mut self.unfinished_line);
         while let Some(end) = self.unfinished_line.find('\n') {
             let line: String = self.unfinished_line.drain(..=end).collect();
@@ -145,11 +145,11 @@ impl Bench<'_> {
 
     fn finish(mut self, outcome: &mut Outcome) {
         until(Duration::MAX, || self.stage() == Stage::Reporting);
-        until(EXIT_PATIENCE, || self.process.exit().is_some() || self.trial.interrupt.has_come());
+        until(EXIT_PATIENCE, || self.process.exit_status().is_some() || self.trial.interrupt.has_come());
         let record = fs::read(self.trial.logs.join("record.json")).ok();
         let record = record.and_then(|text| serde_json::from_slice::<Record>(&text).ok());
         outcome.report = record.as_ref().map(Report::new);
-        let succeeded = self.process.exit().is_some_and(|status| status.success());
+        let succeeded = self.process.exit_status().is_some_and(|status| status.success());
         match &outcome.report {
             Some(report) if !report.is_clean() => {
                 outcome.troubles.push(anyhow!(report.problems()));

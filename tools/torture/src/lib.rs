@@ -4,8 +4,8 @@
 //! `faults` kills, stops and cuts them off meanwhile. Every call goes into the `history` and every fault into
 //! the `timeline`. Afterwards `check` holds the two against each `promise`.
 //!
-//! This crate depends on no other part of Allmend, and was written from the documents alone: it should share
-//! none of the file system's mistakes. `docs/reliability.md` describes the checks.
+//! This crate depends on no part of the file system, and was written from the documents alone: it should share
+//! none of its mistakes. `docs/reliability.md` describes the checks.
 
 pub mod calls;
 mod check;
@@ -20,12 +20,9 @@ mod rig;
 mod run;
 mod sys;
 mod timeline;
-mod wait;
 
 pub use faults::Fault;
 pub use options::Options;
 pub use promise::Promise;
 pub use report::Report;
-pub use rig::{Process, clear_mounts};
 pub use run::{recheck, run};
-pub use wait::until;

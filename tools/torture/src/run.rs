@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::thread;
 use std::time::Duration;
 
+use allmend_rig::until;
 use anyhow::{Context, Result, ensure};
 
 use crate::calls::has_io_uring;
@@ -16,7 +17,6 @@ use crate::promise::Promise;
 use crate::report::Report;
 use crate::rig::{PATIENCE, Rig};
 use crate::timeline::{Clock, Micros, Timeline};
-use crate::wait::until;
 use crate::{check, faults, history};
 
 /// What an emptied volume may be short of a new one, for each slot: lists and tables that grew and stay.

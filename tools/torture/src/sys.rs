@@ -5,11 +5,9 @@ use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsRawFd, IntoRawFd};
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 
 use rustix::mm::{MapFlags, MsyncFlags, ProtFlags, mmap, msync};
-use rustix::process::{Pid, Signal, set_parent_process_death_signal};
+use rustix::process::Pid;
 
 fn result(status: impl Into<i64>) -> io::Result<()> {
     if status.into() == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
@@ -29,12 +27,6 @@ pub fn close(file: File) -> io::Result<()> {
 pub fn leave_shared_descriptors() -> io::Result<()> {
     // SAFETY: only this thread's copies are closed, and it owns none of them.
     result(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, libc::CLOSE_RANGE_UNSHARE) })
-}
-
-/// Moves this thread, and the threads and processes that it starts, to a new network namespace.
-pub fn leave_shared_network() -> io::Result<()> {
-    // SAFETY: a network namespace does not bear on memory or on descriptors.
-    result(unsafe { libc::unshare(libc::CLONE_NEWNET) })
 }
 
 /// Runs `action` with `id` as this thread's user and group for files, and so without root's right of way.
@@ -78,14 +70,6 @@ fn fcntl_range(file: &File, command: i32, kind: RangeLock, range: Range<usize>) 
     };
     // SAFETY: both commands take a pointer to one `flock`, and keep it no longer than the call.
     result(unsafe { libc::fcntl(file.as_raw_fd(), command, &raw mut lock) }).map(|()| lock)
-}
-
-/// Has the process killed when the thread that starts it ends, so that no run leaves one behind. It gets a
-/// process group of its own, so that Ctrl-C reaches the run alone.
-pub fn bind_to_parent(command: &mut Command) -> &mut Command {
-    command.process_group(0);
-    // SAFETY: the closure makes one system call and does not allocate.
-    unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) }
 }
 
 /// Runs `child` in a copy of this thread, in a process that does not have `ours` and that a SIGBUS ends

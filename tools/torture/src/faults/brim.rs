@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use allmend_rig::until;
 use anyhow::Result;
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
@@ -17,7 +18,6 @@ use crate::load::{Client, Errand, Mount, Space, Step};
 use crate::promise::Promise;
 use crate::rig::{PATIENCE, Rig};
 use crate::timeline::Condition;
-use crate::wait::until;
 
 /// Each victim holds this part of the volume, so that together they free a twentieth.
 const HOARD_SHARE: u64 = 40;

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
+use allmend_rig::until;
 use anyhow::Result;
 
 use super::Nemesis;
@@ -13,7 +14,6 @@ use crate::load::{Client, Errand, Mount, Space, Step};
 use crate::promise::Promise;
 use crate::rig::{PATIENCE, Rig};
 use crate::timeline::Condition;
-use crate::wait::until;
 
 /// Each victim holds this part of the volume, so that together they free a twentieth.
 const HOARD_SHARE: u64 = 40;

@@ -9,13 +9,13 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 use std::time::Duration;
 
+use allmend_rig::until;
 use rand::Rng;
 
 use super::client::{Client, Step};
 use super::deep_path::DeepPath;
 use super::target::Target;
 use super::{Load, Mount};
-use crate::wait::until;
 
 const WATCHERS: usize = 10;
 /// How many more watch deep paths, if the run has any.

@@ -192,7 +192,7 @@ impl Client {
             let (mut findings, mut authors, mut ended) = (Vec::new(), Vec::new(), false);
             while !ended {
                 ended =
-                    crate::wait::until(super::roles::IDLE / 8, || errands.iter_mut().all(Errand::is_done));
+                    allmend_rig::until(super::roles::IDLE / 8, || errands.iter_mut().all(Errand::is_done));
                 findings.push(client.hold_finding(Promise::WholeWrite, || {
                     let bytes = read_once(&file, ATOMIC_BYTES)?;
                     Ok(match (bytes.len(), PATTERN.author(&bytes)) {

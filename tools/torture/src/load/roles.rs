@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
 
+use allmend_rig::until;
 use rand::Rng;
 use rustix::fs::{AtFlags, OFlags};
 
@@ -20,7 +21,6 @@ use super::posix::stat_at;
 use super::target::Target;
 use super::{Load, Mount, Repertoire};
 use crate::history::{Chore, Object};
-use crate::wait::until;
 
 /// How many files a worker holds open in the hope that another node removes them.
 const PINNED_LIMIT: usize = 3;

@@ -4,12 +4,13 @@ use std::fs;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::time::Duration;
 
+use allmend_rig::until;
+
 use super::*;
 use crate::history::{Answer, Call};
 use crate::promise::Promise;
 use crate::report::Report;
 use crate::timeline::{Life, Timeline};
-use crate::wait::until;
 use crate::{check, history};
 
 const NODES: usize = 3;

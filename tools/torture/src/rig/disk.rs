@@ -8,7 +8,6 @@ use anyhow::{Context, Result, ensure};
 use rustix::process::Signal;
 use serde::Deserialize;
 
-use super::process::Process;
 use super::{PATIENCE, Rig, network};
 use crate::timeline::Condition;
 
@@ -50,8 +49,7 @@ impl Rig {
 
     /// Starts the disk, or restarts it on what it had made durable.
     pub fn start_disk(&mut self) -> Result<()> {
-        let mut command = self.allmend();
-        command.args(["disk", "serve", "--dir"]).arg(self.dir.join("disk"));
+        let mut command = self.cluster.disk_command("serve");
         command.args(["--size", &self.options.size_bytes().to_string()]);
         for port in PORT..PORT + self.options.controllers {
             command.args(["--listen", &format!("0.0.0.0:{port}")]);
@@ -60,7 +58,8 @@ impl Rig {
         command.args(["--preset", &self.options.disk_preset, "--seed", &seed.to_string()]);
         command
             .args(matches!(self.options.seed % 8, 4 | 5).then(|| format!("--quirks={}", self.options.seed)));
-        self.disk = Some(Process::start(command.args(&self.options.disk_args), &self.log("disk"))?);
+        command.args(&self.options.disk_args);
+        self.cluster.start_disk(command)?;
         ensure!(
             self.wait(PATIENCE, |_| TcpStream::connect(("127.0.0.1", PORT)).is_ok())?,
             "the disk does not listen"
@@ -69,7 +68,7 @@ impl Rig {
     }
 
     pub fn kill_disk(&mut self) {
-        self.disk = None;
+        self.cluster.kill_disk();
     }
 
     /// Kills the disk, and starts it again after `outage`.
@@ -83,22 +82,22 @@ impl Rig {
 
     /// Runs `allmend disk` with these arguments.
     pub fn tell_disk(&mut self, order: &[&str]) -> Result<()> {
-        let mut command = self.allmend();
-        command.arg("disk").args(order).arg("--dir").arg(self.dir.join("disk"));
-        let (status, output) = Process::run(&mut command, &self.log("disk-order"), PATIENCE)?;
+        let mut command = self.cluster.disk_command(order[0]);
+        command.args(&order[1..]);
+        let (status, output) = self.cluster.run("disk-order", command, PATIENCE)?;
         ensure!(status.success(), "`disk {}` said: {output}", order.join(" "));
         Ok(())
     }
 
     pub fn signal_disk(&mut self, signal: Signal) {
-        self.disk.iter_mut().for_each(|disk| disk.signal(signal));
+        self.cluster.disk().inspect(|disk| disk.signal(signal));
     }
 
     /// How many changes of the medium the disk has accepted in each of `node`'s sessions, by ISID.
     pub fn accepted_writes(&mut self, node: usize) -> Result<BTreeMap<u64, u64>> {
-        let mut command = self.allmend();
-        command.args(["disk", "stats", "--json", "--dir"]).arg(self.dir.join("disk"));
-        let (_, output) = Process::run(&mut command, &self.log("disk-stats"), PATIENCE)?;
+        let mut command = self.cluster.disk_command("stats");
+        command.arg("--json");
+        let (_, output) = self.cluster.run("disk-stats", command, PATIENCE)?;
         let stats: Stats =
             serde_json::from_str(&output).with_context(|| format!("disk stats said: {output}"))?;
         let sessions =

@@ -10,7 +10,6 @@ use anyhow::{Context, Result};
 use rustix::process::Signal;
 
 use super::node::{Node, Threat};
-use super::process::Process;
 use super::{PATIENCE, Rig, network, volume};
 use crate::load::Mount;
 use crate::promise::Promise;
@@ -29,12 +28,11 @@ impl Rig {
         let is_free = |dir: &PathBuf| self.running.values().all(|node| node.mount.dir != *dir);
         let dir = places.into_iter().find(is_free).context("a node has three lives at once")?;
         let _may_exist = fs::create_dir(&dir);
-        let mut command = self.allmend();
-        command.args(["mount", &self.url_for(node)]).arg(&dir).args(["--name", &format!("node{node}")]);
-        command
-            .args(["--listen", &format!("{}:{port}", network::address(node))])
-            .args(&self.options.mount_args);
-        let process = Process::start(&mut command, &self.log(&self.timeline.name(life)))?;
+        let (url, name) = (self.url_for(node), format!("node{node}"));
+        let process = self.cluster.start_node(&url, &dir, &name, &self.timeline.name(life), |command| {
+            command.args(["--listen", &format!("{}:{port}", network::address(node))]);
+            command.args(&self.options.mount_args);
+        })?;
         self.running.insert(life, Node::new(Mount { node, life, dir }, process));
         Ok(life)
     }

@@ -5,31 +5,28 @@
 
 mod disk;
 mod lives;
-pub mod network;
 mod node;
-mod process;
 mod volume;
 mod watch;
 
 use std::collections::BTreeMap;
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::process::Command;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
+pub use allmend_rig::network;
+use allmend_rig::{Cluster, Launcher, Program, until};
 use anyhow::{Context, Result};
 
 use crate::load::{Client, Load, Mount, Step};
 use crate::options::Options;
 use crate::promise::Promise;
 use crate::timeline::{Clock, Condition, LifeId, Micros, Remark, Seconds, Spell, Timeline};
-use crate::wait::until;
 use network::Network;
 use node::Node;
-pub use node::{Threat, clear_mounts};
-pub use process::Process;
+pub use node::Threat;
 
 /// How long the rig waits for anything that is promised within 30 s. The checker holds it to the 30.
 pub const PATIENCE: Duration = Duration::from_secs(45);
@@ -40,9 +37,8 @@ pub struct Rig {
     pub timeline: Timeline,
     pub load: Arc<Load>,
     pub network: Network,
-    binary: PathBuf,
+    cluster: Cluster,
     dir: PathBuf,
-    disk: Option<Process>,
     /// The lives whose processes have not been seen to end.
     running: BTreeMap<LifeId, Node>,
     status_read: Micros,
@@ -73,21 +69,12 @@ impl Rig {
             },
             load,
             network: Network::enter()?,
-            binary,
+            cluster: Cluster::new(Program { binary, logs: dir.join("logs") }, dir),
             dir: dir.into(),
-            disk: None,
             running: BTreeMap::new(),
             status_read: 0,
             interrupted,
         })
-    }
-
-    fn allmend(&self) -> Command {
-        Command::new(&self.binary)
-    }
-
-    fn log(&self, name: &str) -> PathBuf {
-        self.dir.join(format!("logs/{name}.log"))
     }
 
     /// Tells the person watching, and the run's own log, what is happening.
@@ -95,7 +82,7 @@ impl Rig {
         use std::io::Write;
         let line = format!("{:>14}  {what}\n", Seconds(self.clock.now()).to_string());
         eprint!("{line}");
-        let log = fs::File::options().create(true).append(true).open(self.log("torture"));
+        let log = fs::File::options().create(true).append(true).open(self.cluster.launcher.log("torture"));
         let _also_on_the_screen = log.and_then(|mut log| log.write_all(line.as_bytes()));
     }
 
@@ -136,15 +123,12 @@ impl Rig {
     pub fn tear_down(&mut self) {
         let lives: Vec<_> = self.running.keys().copied().collect();
         self.kill(&lives);
-        for entry in fs::read_dir(self.dir.join("mnt")).into_iter().flatten().flatten() {
-            clear_mounts(&entry.path());
-        }
-        until(PATIENCE, || self.running.values_mut().all(|node| node.process.exit().is_some()));
+        self.cluster.tear_down();
+        until(PATIENCE, || self.running.values().all(|node| node.process.exit_status().is_some()));
         for life in lives {
-            if let Some(status) = self.running.get_mut(&life).and_then(|node| node.process.exit()) {
+            if let Some(status) = self.running.get_mut(&life).and_then(|node| node.process.exit_status()) {
                 self.note_exit(life, status);
             }
         }
-        self.disk = None;
     }
 }

@@ -1,14 +1,12 @@
 //! One life of one node: its process, its mount, and whether its end was deserved.
 
 use std::os::unix::process::ExitStatusExt;
-use std::path::Path;
 use std::process::ExitStatus;
+use std::sync::Arc;
 use std::thread::{self, JoinHandle};
 
-use rustix::fs::{IFlags, ioctl_getflags, ioctl_setflags};
-use rustix::mount::{UnmountFlags, unmount};
+use allmend_rig::Process;
 
-use super::process::Process;
 use crate::load::Mount;
 use crate::promise::Promise;
 use crate::timeline::Micros;
@@ -28,14 +26,14 @@ pub enum Threat {
 
 pub struct Node {
     pub mount: Mount,
-    pub process: Process,
+    pub process: Arc<Process>,
     /// The threat, and since when.
     pub threat: Option<(Threat, Micros)>,
     probe: Option<JoinHandle<bool>>,
 }
 
 impl Node {
-    pub fn new(mount: Mount, process: Process) -> Self {
+    pub fn new(mount: Mount, process: Arc<Process>) -> Self {
         Self { mount, process, threat: None, probe: None }
     }
 
@@ -63,14 +61,5 @@ impl Node {
             Some(Threat::Fenceable) if !crashed_by_itself => Some((Promise::FencedStops, !status.success())),
             _ => Some((Promise::NoNeedlessDeath, false)),
         }
-    }
-}
-
-/// Removes whatever is mounted on `dir`, and fails the calls that are waiting on it.
-pub fn clear_mounts(dir: &Path) {
-    while unmount(dir, UnmountFlags::FORCE | UnmountFlags::DETACH).is_ok() {}
-    // A node that has left beside its clients has made the directory immutable.
-    if let Ok(dir) = std::fs::File::open(dir) {
-        _ = ioctl_getflags(&dir).and_then(|flags| ioctl_setflags(&dir, flags - IFlags::IMMUTABLE));
     }
 }

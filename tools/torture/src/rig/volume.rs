@@ -1,12 +1,12 @@
 //! The commands that look at the volume as a whole: mkfs, status, fence, grow and fsck.
 
 use std::net::SocketAddr;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::process::Process;
 use super::{PATIENCE, Rig};
 use crate::promise::Promise;
 use crate::timeline::Seat;
@@ -43,18 +43,18 @@ impl Slot {
 
 impl Rig {
     pub fn format(&mut self) -> Result<()> {
-        let mut command = self.allmend();
-        command.args(["mkfs", &self.url(), "--slots", &self.options.slots().to_string()]);
-        command.args(["--journal-size", &self.options.journal_size.to_string()]);
-        let (status, output) = Process::run(&mut command, &self.log("mkfs"), PATIENCE)?;
-        ensure!(status.success(), "mkfs failed: {output}");
-        Ok(())
+        let (slots, journal_size) = (self.options.slots() as usize, self.options.journal_size.to_string());
+        self.cluster.format(&self.url(), slots, &journal_size, PATIENCE)
+    }
+
+    fn command(&self, verb: &str, options: &[&str]) -> Command {
+        self.cluster.volume_command(verb, &self.url(), options)
     }
 
     pub(super) fn status(&mut self) -> Result<Vec<Slot>> {
-        let mut command = self.allmend();
-        command.args(["status", &self.url(), "--json"]).env("ALLMEND_LOG", "off");
-        let (_, output) = Process::run(&mut command, &self.log("status"), PATIENCE)?;
+        let mut command = self.command("status", &["--json"]);
+        command.env("ALLMEND_LOG", "off");
+        let (_, output) = self.cluster.run("status", command, PATIENCE)?;
         Ok(serde_json::from_str::<Status>(&output).with_context(|| format!("status said: {output}"))?.slots)
     }
 
@@ -67,21 +67,19 @@ impl Rig {
 
     /// Returns once the disk has shut `node` out.
     pub fn fence(&mut self, node: usize) -> Result<()> {
-        let mut command = self.allmend();
-        command.args(["fence", &self.url(), &format!("node{node}")]);
-        let (status, output) = Process::run(&mut command, &self.log("fence"), PATIENCE)?;
+        let command = self.command("fence", &[&format!("node{node}")]);
+        let (status, output) = self.cluster.run("fence", command, PATIENCE)?;
         ensure!(status.success(), "fence failed: {output}");
         Ok(())
     }
 
     /// Starts to grow the volume. Dropping the result kills the command.
     pub fn start_growing(&self) -> Result<impl Drop + use<>> {
-        Process::start(self.allmend().args(["grow", &self.url()]), &self.log("grow-interrupted"))
+        self.cluster.start("grow-interrupted", self.command("grow", &[]))
     }
 
     pub fn grow(&mut self) -> Result<()> {
-        let (status, output) =
-            Process::run(self.allmend().args(["grow", &self.url()]), &self.log("grow"), PATIENCE)?;
+        let (status, output) = self.cluster.run("grow", self.command("grow", &[]), PATIENCE)?;
         self.remark(Promise::Grows, status.success(), |_| format!("grow ended with {status}: {output}"));
         Ok(())
     }
@@ -97,8 +95,8 @@ impl Rig {
     }
 
     pub fn fsck(&mut self) -> Result<()> {
-        let log = self.log(&format!("fsck.{}", self.timeline.lives.len()));
-        let (status, output) = Process::run(self.allmend().args(["fsck", &self.url()]), &log, FSCK_LIMIT)?;
+        let log = format!("fsck.{}", self.timeline.lives.len());
+        let (status, output) = self.cluster.run(&log, self.command("fsck", &[]), FSCK_LIMIT)?;
         self.remark(Promise::FsckClean, status.success(), |_| {
             format!(
                 "fsck ended with {status}:\n{}",

@@ -7,6 +7,7 @@ use std::process::ExitStatus;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use allmend_rig::until;
 use anyhow::{Result, bail, ensure};
 
 use super::node::{Node, Threat};
@@ -14,7 +15,6 @@ use super::{PATIENCE, Rig, volume};
 use crate::check::RECOVERY_LIMIT;
 use crate::promise::Promise;
 use crate::timeline::{Condition, Life, LifeId, Micros, SECOND, Seat, Seconds};
-use crate::wait::until;
 
 /// How often the slots are read while a recovery is awaited.
 const STATUS_INTERVAL: Micros = SECOND / 10;
@@ -38,12 +38,12 @@ impl Rig {
     /// Notes what has happened since the last look. Fails if the run cannot go on.
     fn observe(&mut self) -> Result<()> {
         ensure!(!self.interrupted.load(Ordering::Relaxed), "interrupted");
-        let exits = self.running.iter_mut().filter_map(|(life, node)| Some((*life, node.process.exit()?)));
+        let exits = self.running.iter().filter_map(|(life, node)| Some((*life, node.process.exit_status()?)));
         for (life, status) in exits.collect::<Vec<_>>() {
             self.note_exit(life, status);
         }
-        if let Some(disk) = &mut self.disk
-            && let Some(status) = disk.exit()
+        if let Some(disk) = self.cluster.disk()
+            && let Some(status) = disk.exit_status()
         {
             bail!("the disk ended by itself ({status}):\n{}", disk.last_words());
         }

@@ -1,0 +1,15 @@
+//! Starts, faults and removes real clusters on this machine, for `allmend up`, `torture`, `measure` and the tests.
+//!
+//! A [`Cluster`] is a disk and nodes. Each is a [`Process`] with a log, which can be paused or killed, and a
+//! [`network`] of their own lets any link between them be cut. None outlives whoever started it.
+//!
+//! This crate depends on no other part of Allmend. It knows only the command line, so it can run any version.
+
+mod cluster;
+pub mod network;
+mod process;
+mod wait;
+
+pub use cluster::{Cluster, Launcher, MOUNTED, Program, clear_mounts, is_mounted};
+pub use process::{Process, end_with_this_thread};
+pub use wait::until;
