@@ -19,9 +19,9 @@ Exits with 1 unless, on every allmend, all answers were right, all nodes behaved
 #[command(after_help = EXAMPLES)]
 pub struct Args {
     #[command(flatten)]
-    options: allmend_measure::Options,
+    options: allmend_bench::measure::Options,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
-    Ok(if allmend_measure::run(&args.options)? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    Ok(if allmend_bench::measure::run(&args.options)? { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }

@@ -4,6 +4,8 @@
 //! A [`workload`] turns ticket numbers into steps. The `pool` runs each step when it is due, or a
 //! `sequence` runs them one after another, through a `client` that times its calls. A `ledger` says which
 //! answers are right. [`run()`] returns a [`Record`]; the records of several machines merge, and a [`Report`] sums one up.
+//!
+//! Only [`measure`] knows Allmend: it starts a cluster, and runs the driver on that.
 
 mod aftermath;
 mod busy;
@@ -22,6 +24,7 @@ mod listener;
 mod load;
 mod log;
 mod marks;
+pub mod measure;
 mod news;
 mod node;
 mod pool;

@@ -2,10 +2,9 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use allmend_bench::{Figure, Report, Unit};
-
-use crate::options::System;
-use crate::trial::Outcome;
+use super::options::System;
+use super::trial::Outcome;
+use crate::{Figure, Report, Unit};
 
 const WIDTH: usize = 960;
 const BARS_LEFT: f64 = 330.0;

@@ -14,7 +14,7 @@ use rustix::mount::{UnmountFlags, unmount};
 use rustix::process::Signal;
 use tempfile::TempDir;
 
-use crate::options::Options;
+use super::options::Options;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const UNMOUNT_PATIENCE: Duration = Duration::from_secs(30);

@@ -9,9 +9,9 @@ use allmend_rig::until;
 use anyhow::{Result, ensure};
 use rustix::process::Signal;
 
-use crate::cluster::Cluster;
-use crate::fill;
-use crate::options::{Fault, Options};
+use super::cluster::Cluster;
+use super::fill;
+use super::options::{Fault, Options};
 
 /// How soon a node that wakes to find itself fenced must stop of its own accord.
 const FENCED_PATIENCE: Duration = Duration::from_secs(5);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use allmend_rig::Process;
 
-use crate::cluster::Cluster;
+use super::cluster::Cluster;
 
 pub struct Meter {
     began: Instant,

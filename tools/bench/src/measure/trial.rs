@@ -9,14 +9,14 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use allmend_bench::{Record, Report};
 use allmend_rig::{Process, until};
 use anyhow::{Result, anyhow};
 
-use crate::cluster::Cluster;
-use crate::meter::Meter;
-use crate::options::{Options, System};
-use crate::{Interrupt, faults, fill};
+use super::cluster::Cluster;
+use super::meter::Meter;
+use super::options::{Options, System};
+use super::{Interrupt, faults, fill};
+use crate::{Record, Report};
 
 /// A bench whose calls have hung reports them, but may be unable to exit.
 const EXIT_PATIENCE: Duration = Duration::from_secs(30);
