@@ -21,7 +21,9 @@ enum Outcome {
 /// Runs a test that fails every time. Panics if it passes, or fails in another way.
 #[track_caller]
 pub fn known_bug(bug: &str, symptom: &str, test: impl FnOnce() + Send + 'static) {
-    let outcome = run(symptom, PATIENCE, test);
+    // nextest ends a hung test itself, and `scripts/test` may leave a simulation without a processor for minutes.
+    let patience = if std::env::var_os("NEXTEST").is_some() { Duration::MAX } else { PATIENCE };
+    let outcome = run(symptom, patience, test);
     report(bug, &outcome);
     assert_eq!(outcome, Outcome::ShowedItsBug, "if {bug} is fixed, take its mark off this test");
 }
