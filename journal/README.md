@@ -74,6 +74,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [simulation-model](decisions/simulation-model.md): record every answer, and search for an order afterwards.
 - [kernel-model](decisions/kernel-model.md): Linux, modelled behind the bytes of `/dev/fuse`, and held against the real one.
 - [recovery-tests](decisions/recovery-tests.md): stopping real processes at an exact step.
+- [running-the-tests](decisions/running-the-tests.md): namespaces for each test, and the steps side by side.
+- [one-rig](decisions/one-rig.md): one crate starts real clusters, and what stays apart.
 - [torture-checker](decisions/torture-checker.md): judging what clients saw while nodes died.
 - [tangled-histories](decisions/tangled-histories.md): deciding an order when a hundred calls failed at once.
 - [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.

@@ -26,13 +26,17 @@ So a cluster uses a quarter of a core on average, and mostly waits for leases. T
 - **Real clock and virtual clock apart.** Two runs of `cargo-nextest` go side by side, by one filter and its negation, so no
   test can fall between them. The simulations, the lints, the models and the release build run under `SCHED_IDLE`, on what the
   clusters leave.
-- **One cluster for every two cores,** as before. The five tests that start two nodes for each core take turns. The longest start first.
+- **One cluster for every two cores,** as before. On two cores that would be most of an hour of waiting, so two run there: with one for each of 5 busy cores, no test
+  failed for lack of time. The five tests that start two nodes for each core take turns. The longest start first.
 - **Namespaces for each test,** by `scripts/isolate`. One test needs the machine's PID namespace, and would have skipped itself
   from then on: it keeps that namespace.
 - **Tests that allow under a second run alone.** We expected twenty. There are three, all of the load driver. The other limits on
   wall time are 4 to 30 s, or are inside known races, or are on virtual time.
 - **What cannot fail the run goes to `scripts/soak`:** the `race` cases and `known_race`. So does fuzzing, which needs a fourth
   build and gave each target ten seconds. The inputs that once found bugs, and a hundred fixed random ones, stay.
+
+Idle priority has its price. Beside other work, a simulation that needs 20 s took 284 s, and `known_bug` called a test hung after 180 s. Under
+`cargo-nextest` it now leaves hangs to the runner.
 
 ## Options that lost
 
@@ -41,4 +45,7 @@ So a cluster uses a quarter of a core on average, and mostly waits for leases. T
 | More clusters at once | With eight on 5 shared cores, 550 of 551 tests passed in 487 s. In the other, three `git` scripts ran out of their minute: the test needs 38 s of processor time, and got 28 s in 101 s. No node logged any trouble. |
 | `#[ignore]` on each known race | Whoever fixes the bug takes off `known_race`, and may leave the attribute, so that the test never runs. A switch inside `known_race` cannot be forgotten. Each skipped race is listed at the end. |
 | One run of `cargo-nextest` for all | It counts a sleeping cluster as two busy cores, so the simulations would queue behind clusters on an idle machine. Not built. |
+| A build that is not incremental | We expected it to save a third. `allmend-cluster` took 57 s of processor time, against 54 s. It only halves the disk that a build takes. |
+| `lto = "off"` for the tests | That crate builds in 40 s, not 54 s. But the simulator's `one_seed_gives_one_trace` takes 8.5 s, not 5.2 s (some commits apart). So 15 min less of building would cost about as much in running, and nodes would starve sooner. |
+| No line tables | 49 s, not 57 s. A failure that happens once is worth the lines in its backtrace. |
 | Optimised builds of `cargo-nextest` and `cargo-deb` | They run for seconds. Unoptimised, they take 6 min and 1 min of processor time to build. A ready `cargo-nextest` is preferred to either. |
