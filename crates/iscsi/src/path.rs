@@ -362,7 +362,7 @@ impl Path {
                     && session.all_paths().iter().any(|path| path.port.borrow().iter().any(is_its_target));
                 self.stranger.replace((!is_starting).then_some(found));
                 return Err(io::Error::other(
-                    "what is served there now is not the same disk; bring that one back",
+                    "it is not the same disk as was first reached; check the URL, or bring that one back",
                 ));
             }
             controller = found.controller;
