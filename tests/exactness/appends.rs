@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::io::{IoSlice, Seek, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::Path;
 
 use allmend_env::{known_bug, skipped};
@@ -14,8 +14,9 @@ use allmend_torture::calls::{
 use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
+use super::foreign::hold;
 use super::rig::{Kind, PAGE, confine, read_write};
-use crate::common::{Farm, Setup, wait_until};
+use crate::common::{Farm, Mapping, Setup, wait_until};
 
 fn append(path: &Path, bytes: &[u8]) {
     File::options().append(true).open(path).unwrap().write_all(bytes).unwrap();
@@ -331,17 +332,78 @@ fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> Strin
     fs::read_to_string(farm.path(1, "log")).unwrap()
 }
 
+/// The second request is held until the other node's append has returned, so the call can only end short.
 #[test]
 fn an_append_of_many_segments_is_not_torn_by_another_nodes() {
     let farm = Farm::new(2);
     let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
-    let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 600));
-    assert_eq!(found, "a".repeat(600) + "b");
+    let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 256));
+    assert_eq!(found, "a".repeat(256) + "b");
     // Calls that look alike, and whose requests do, are each written once.
     for count in [512, 512, 256, 1024, 257] {
         assert_eq!(log.write_vectored(&vec![IoSlice::new(b"c"); count]).unwrap(), count);
     }
     assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), found + &"c".repeat(2561));
+    drop(log);
+    farm.finish();
+}
+
+/// Two of the appenders are on one node, where the kernel does not keep them apart since they use different links.
+#[test]
+fn appends_of_many_segments_that_race_are_each_written_whole() {
+    const SEGMENTS: usize = 600;
+    const RECORDS: usize = 300;
+    let farm = Farm::new(2);
+    File::create(farm.path(0, "log")).unwrap();
+    fs::hard_link(farm.path(0, "log"), farm.path(0, "link")).unwrap();
+    std::thread::scope(|scope| {
+        for (node, name, byte) in [(0, "log", b"a"), (0, "link", b"b"), (1, "log", b"c")] {
+            let mut log = File::options().append(true).open(farm.path(node, name)).unwrap();
+            let mut append = move || log.write_vectored(&[IoSlice::new(byte); SEGMENTS]).unwrap();
+            scope.spawn(move || (0..RECORDS).for_each(|_| assert_eq!(append(), SEGMENTS)));
+        }
+    });
+    let found = fs::read(farm.path(1, "log")).unwrap();
+    assert_eq!(found.len(), 3 * RECORDS * SEGMENTS);
+    assert!(found.chunks(SEGMENTS).all(|record| record == [record[0]; SEGMENTS]), "a record is torn");
+    farm.finish();
+}
+
+/// Appends 600 segments through `log`, by `RWF_APPEND`. The last is the one byte of a local file, which is given to
+/// `meddle` once the first request has been written. Returns the call's count.
+fn append_while_the_buffer_changes(farm: &Farm, log: &File, meddle: impl FnOnce(&File)) -> usize {
+    let source = tempfile::tempfile().unwrap();
+    source.write_all_at(b"a", 0).unwrap();
+    let (mapping, mut parts) = (Mapping::new(&source, 1, true), [IoSlice::new(b"a"); 600]);
+    // SAFETY: only the kernel reads it, and the mapping outlives the call.
+    #[allow(unsafe_code)]
+    let last = unsafe { std::slice::from_raw_parts(mapping.address(), 1) };
+    parts[599] = IoSlice::new(last);
+    let call = || pwritev2(log, &parts, 0, ReadWriteFlags::APPEND).unwrap();
+    hold(&farm.node(0), "fuse.write.before_reply", call, || meddle(&source))
+}
+
+#[test]
+fn an_append_by_flag_whose_buffer_changes_meanwhile_is_written_once() {
+    let farm = Farm::new(2);
+    let log = File::create(farm.path(0, "log")).unwrap();
+    let reader = File::open(farm.path(1, "log")).unwrap();
+    append_by_flag(&log, b"a");
+    assert_eq!(append_while_the_buffer_changes(&farm, &log, |last| last.write_all_at(b"z", 0).unwrap()), 600);
+    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "a".repeat(600) + "z");
+    drop((log, reader));
+    farm.finish();
+}
+
+#[test]
+fn an_append_that_goes_where_a_short_one_ended_is_written() {
+    let farm = Farm::new(2);
+    let log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
+    let count = append_while_the_buffer_changes(&farm, &log, |last| last.set_len(0).unwrap());
+    assert_eq!(count, 599);
+    log.set_len(599).unwrap();
+    (&log).write_all(b"z").unwrap();
+    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "a".repeat(599) + "z");
     drop(log);
     farm.finish();
 }

@@ -82,7 +82,7 @@ pub trait Kernel {
     /// The call that this request belongs to. To place an asynchronous one is costly, and is done only if it `needs_place`.
     fn write_call(&self, write: Write, _needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let place = if write.is_appender { Place::End } else { Place::Offset };
-        Box::pin(async move { WriteCall { place, whole: None, is_last: true } })
+        Box::pin(async move { WriteCall { place, bytes_to_come: 0 } })
     }
 
     /// Whether `thread` is a worker of `io_uring`. To see that takes no right to trace it, and waits for nothing.
@@ -287,10 +287,8 @@ pub struct Write {
 pub struct WriteCall {
     /// Where the program wants it.
     pub place: Place,
-    /// All the bytes of the call, if they are few enough for one request, and this looks like the first of several.
-    pub whole: Option<Bytes>,
-    /// False if a later request of the call could look like its first.
-    pub is_last: bool,
+    /// How many bytes follow, if this looks like the first of several requests of a call that is no longer than one.
+    pub bytes_to_come: u64,
 }
 
 /// Where a write is meant to go. The kernel passes on neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).

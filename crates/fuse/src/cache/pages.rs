@@ -28,6 +28,7 @@ use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
 
 pub(super) use self::write_backs::WriteBacks;
 use super::inodes::{File, Inode};
+use super::pieces::{PIECES_MAX, Pieces};
 use super::pinners::Pinners;
 use super::zeroing::Readers;
 use super::{Cache, count};
@@ -66,6 +67,7 @@ pub struct Pages {
     pub were_written: Cell<bool>,
     pub pinners: Pinners,
     pub readers: Readers,
+    pub pieces: Pieces,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
     turn: RwLock<()>,
     phase: Cell<Phase>,
@@ -243,6 +245,12 @@ impl File {
     /// Waits until no recall is dropping its pages.
     pub async fn admit_fill(&self) {
         self.pages().until(|| self.pages().phase.get() < Phase::Closed).await;
+    }
+
+    /// Lets a recall end before an append of several pieces begins, or one such append after another could starve it.
+    /// Only fairness depends on this, so it does not wait for ever on a recall that may be waiting for the caller.
+    pub async fn admit_pieces(&self) {
+        _ = timeout(PIECES_MAX, self.pages().until(|| self.pages().phase.get() == Phase::Open)).await;
     }
 
     /// Waits until a call may begin that could make another truncator.
@@ -439,6 +447,10 @@ impl Cache {
                 let punched = file.pages().until(|| file.punch() == Punch::None);
                 recall.serving(timeout(PATIENCE, punched).map(drop)).await;
                 waited_for_punches += PATIENCE;
+            } else if is_exclusive && file.pages.get().is_some_and(|pages| pages.pieces.are_awaited()) {
+                // The next piece may have its buffer in a mapping of this very file.
+                file.pages().enter(Phase::Open);
+                recall.serving(Box::pin(file.pages().pieces.outlast(&*self.kernel))).await;
             } else if is_exclusive && file.any_inode(is_wanted) && file.pages().pinners.hold_up(began) {
                 file.pages().enter(Phase::Open);
                 recall.serving(Box::pin(file.pages().pinners.outlast(began))).await;

@@ -5,19 +5,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Bug, failpoint, now, planted, reached, sleep};
-use allmend_fs::{Allocate, Caller, Error, Seek, WriteAt};
-use bytes::Bytes;
+use allmend_fs::{Allocate, Error, Seek, WriteAt};
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::leaving::Stage;
-use super::pieces::{Piece, may_be_cut};
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;
 use crate::cache::size::Effort;
 use crate::cache::zeroing::Zeroing;
-use crate::kernel::{Place, Write};
+use crate::kernel::Write;
 use crate::protocol::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
@@ -169,11 +167,7 @@ impl Adapter {
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
         let write = Write { thread, ino: file.id.block().0, offset, data, is_appender: has(libc::O_APPEND) };
-        let piece = open.pieces.receive(&write);
-        let (may_be_append, ahead) = match piece {
-            Piece::Written => (true, None),
-            _ => self.put(inode, &open, &write, piece, is_inside, &sender).await?,
-        };
+        let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;
         failpoint("fuse.write.before_reply").await;
         if has(libc::O_DSYNC) || self.is_closed_unheard(&open, thread).await {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
@@ -186,10 +180,6 @@ impl Adapter {
         if may_be_append {
             inode.size.may_go_on_at(end);
         }
-        // Only a success is followed by more of its call.
-        if let Some(ahead) = ahead.filter(|_| !self.interrupts.is_abandoned(request)) {
-            open.pieces.expect(&write, ahead);
-        }
         inode.size.failed_writer.take();
         written
     }
@@ -201,93 +191,6 @@ impl Adapter {
             Box::pin(self.fs.commit_all()).await.map_err(errno)?;
         }
         Ok(())
-    }
-
-    /// Puts a write in its place. Returns whether that may have been another than its offset; and if more of its call may
-    /// follow, what of that has been written too. One that `is_inside` the file, as its kernel knew that, is above doubt.
-    async fn put(
-        &self,
-        inode: &Inode,
-        open: &OpenFile,
-        write: &Write,
-        piece: Piece,
-        is_inside: bool,
-        sender: &dyn Caller,
-    ) -> Result<(bool, Option<Bytes>), Errno> {
-        let (file, kernel, offset) = (&inode.file, &self.cache.kernel, write.offset);
-        let end = offset + write.data.len() as u64;
-        // `RWF_APPEND` looks like a write at a size that the kernel has had, and `RWF_NOAPPEND` like an append elsewhere.
-        let may_append = inode.size.may_have_been(offset);
-        let is_astray =
-            write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
-        let may_be_cut = may_be_cut(write, kernel.page_bytes());
-        let may_be_torn = may_be_cut && (write.is_appender || may_append && open.pieces.is_shared.get());
-        let mut call = if is_astray || may_be_torn {
-            Some(kernel.write_call(write.clone(), is_astray).await)
-        } else {
-            None
-        };
-        let mut at = match () {
-            () if planted(Bug::AppendAtOldEnd) => WriteAt::Offset(offset),
-            () if write.is_appender && call.as_ref().is_none_or(|it| it.place != Place::Offset) => {
-                WriteAt::End
-            }
-            () if may_append => WriteAt::EndAt(offset),
-            () => WriteAt::Offset(offset),
-        };
-        let (changing, data, outcome) = loop {
-            let whole = call.as_ref().and_then(|it| it.whole.clone()).filter(|_| piece == Piece::First);
-            let data = whole.unwrap_or_else(|| write.data.clone());
-            let bytes = offset..offset + data.len() as u64;
-            let changing = self.changing(file, (at != WriteAt::End).then_some(bytes)).await?;
-            file.note_change();
-            match self.fs.write_for(&open.handle, at, &data, sender).await {
-                Err(Error::Displaced) if at == WriteAt::EndAt(offset) => drop(changing),
-                outcome => break (changing, data, outcome),
-            }
-            open.pieces.is_shared.set(true);
-            if call.as_ref().is_none_or(|it| it.place == Place::Unknown) {
-                call = Some(kernel.write_call(write.clone(), true).await);
-            }
-            at = match call.as_ref().map(|it| it.place) {
-                Some(Place::End) => WriteAt::End,
-                Some(Place::Doubtful) if !is_inside => Box::pin(self.unless_overwriting(open, write)).await?,
-                _ => WriteAt::Offset(offset),
-            };
-        };
-        open.pieces.was_append.set(at == WriteAt::End);
-        if let Ok((start, growth)) = &outcome {
-            open.pieces.is_shared.update(|was| was || !growth.is_empty());
-            // The kernel sees to the inode that the call has come through, but not at once.
-            let reached = start + data.len() as u64;
-            let is_left = inode.size.may_be_below(reached) && inode.filled.is_empty() && reached <= end;
-            if is_left {
-                inode.size.falls_behind();
-            }
-            self.cache.raise_sizes(file, reached, |other| other.id != inode.id || !is_left).await;
-        }
-        drop(changing);
-        // Even one that finds the volume full may have cleared the set-ID bits.
-        self.cache.expire_attributes(file).await;
-        outcome.map_err(errno)?.1.announce(&self.fs).await.map_err(errno)?;
-        let ahead = match data.len() > write.data.len() {
-            true => Some(data.slice(write.data.len()..)),
-            false => (may_be_cut && call.is_none_or(|it| !it.is_last)).then(Bytes::new),
-        };
-        Ok((at != WriteAt::Offset(offset), ahead))
-    }
-
-    /// For a write that may be an append, and is not at the end: it may fill a hole, and otherwise fails.
-    async fn unless_overwriting(&self, open: &OpenFile, write: &Write) -> Result<WriteAt, Errno> {
-        let there = self.fs.read(&open.handle, write.offset, write.data.len()).await.map_err(errno)?;
-        if there.iter().any(|byte| *byte != 0) {
-            tracing::warn!(
-                "an asynchronous write to inode {} fails, since it may be an append that another node's has overtaken",
-                open.handle.file()
-            );
-            return Err(Errno::IO);
-        }
-        Ok(WriteAt::Offset(write.offset))
     }
 
     /// Writes back a page that was dirtied through a mapping. That never extends the file.

@@ -6,7 +6,6 @@ use std::time::Duration;
 use allmend_env::timeout;
 use allmend_fuse::protocol::abi::TRANSFER_BYTES_MAX;
 use allmend_fuse::{Place, Write, WriteCall};
-use bytes::Bytes;
 
 use crate::callers::dialects::FOREIGN;
 use crate::callers::procfs::{is_ring_worker, read};
@@ -21,7 +20,7 @@ const DESCRIPTORS_MAX: usize = 1024;
 /// See [`Kernel::write_call`](allmend_fuse::Kernel::write_call).
 pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     let (call, memory) = (registers(write.thread), Memory::of(write.thread));
-    let placed = |place| WriteCall { place, whole: None, is_last: place != Place::Unknown };
+    let placed = |place| WriteCall { place, bytes_to_come: 0 };
     let (segments, flags) = match call {
         Some((libc::SYS_write | libc::SYS_pwrite64, [_, address, count, ..])) => {
             (memory.buffer(false, address, count), 0)
@@ -36,9 +35,7 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
             return placed(place_by(write, 0));
         }
         Some((FOREIGN, _)) if !write.is_appender => return placed(Place::Doubtful),
-        _ if !needs_place => {
-            return WriteCall { place: Place::Unknown, whole: None, is_last: call.is_some() };
-        }
+        _ if !needs_place => return placed(Place::Unknown),
         _ => {
             return placed(match submissions(write.thread, call, &memory) {
                 Some(seen) => place_among(write, &seen, &memory),
@@ -46,13 +43,10 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
             });
         }
     };
-    let (lengths, length) = (request_lengths(&segments), write.data.len());
-    let is_first = lengths.len() > 1 && lengths[0] == length;
-    WriteCall {
-        place: place_by(write, flags),
-        whole: is_first.then(|| whole(write, &segments, &memory)).flatten(),
-        is_last: lengths.iter().position(|it| *it == length).is_some_and(|index| index + 1 == lengths.len()),
-    }
+    let is_first = total(&segments) <= TRANSFER_BYTES_MAX as u64
+        && matches!(request_lengths(&segments)[..], [first, _, ..] if first == write.data.len());
+    let length = if is_first { total(&segments).min(room_for(write)) } else { 0 };
+    WriteCall { place: place_by(write, flags), bytes_to_come: length.saturating_sub(write.data.len() as u64) }
 }
 
 fn place_by(write: &Write, flags: u32) -> Place {
@@ -122,14 +116,11 @@ fn request_lengths(segments: &[Range<u64>]) -> Vec<usize> {
     lengths
 }
 
-/// All the bytes of a call that begins with those of `write`, if one request could have held them.
-fn whole(write: &Write, segments: &[Range<u64>], memory: &Memory) -> Option<Bytes> {
-    let limits = String::from_utf8(read(write.thread, "limits")?).ok()?;
-    let limit = limits.lines().find_map(|it| it.strip_prefix("Max file size"))?.split_whitespace().next()?;
-    // The kernel would cut the call short at `RLIMIT_FSIZE`.
-    let room = limit.parse().unwrap_or(u64::MAX).saturating_sub(write.offset);
-    let fits = total(segments) <= room.min(TRANSFER_BYTES_MAX as u64);
-    fits.then(|| memory.gather(segments))?.filter(|it| it.starts_with(&write.data)).map(Bytes::from)
+/// How much of its call the kernel will send, from `write` on. It stops at `RLIMIT_FSIZE` (`generic_write_check_limits`).
+fn room_for(write: &Write) -> u64 {
+    let limits = String::from_utf8(read(write.thread, "limits").unwrap_or_default()).unwrap_or_default();
+    let limit = |line: &str| line.strip_prefix("Max file size")?.split_whitespace().next()?.parse().ok();
+    limits.lines().find_map(limit).unwrap_or(u64::MAX).saturating_sub(write.offset)
 }
 
 /// See [`Kernel::uses_direct_descriptor`](allmend_fuse::Kernel::uses_direct_descriptor). A ring's entries may be hidden or reused,

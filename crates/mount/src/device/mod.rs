@@ -172,8 +172,7 @@ impl Kernel for Device {
 
     fn write_call(&self, write: Write, needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let look = spawn_blocking(move || writers::write_call(&write, needs_place));
-        look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, whole: None, is_last: false }))
-            .boxed_local()
+        look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, bytes_to_come: 0 })).boxed_local()
     }
 
     fn is_ring_worker(&self, thread: u32) -> bool {

@@ -1,0 +1,146 @@
+//! Keeping other writes out of an append that the kernel sends in several requests, its *pieces*.
+//!
+//! `fuse_direct_io` cuts a call when a request has no room for another page, and each segment of a `writev` takes at
+//! least one. No request says that more will follow, so the node looks at the length of the call.
+//!
+//! Each piece writes its own bytes, and only directly behind the piece before it. If the file ends elsewhere by then,
+//! the piece fails, and the call returns the count of those before it. To make that rare, a recall of the lock and a
+//! write through another inode wait for the last piece. So a wrong look costs time or a short count, and never a byte.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{sleep, timeout};
+use tokio::sync::Notify;
+
+use crate::kernel::{Kernel, Place, Write};
+use crate::protocol::abi::NodeId;
+
+/// How long the rest of an append is waited for. It may need a page of its buffer from a server that never answers.
+pub const PIECES_MAX: Duration = Duration::from_secs(3);
+
+/// How often a waiter looks whether the call has ended without its last piece: by a bad address, or by a kill.
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// The appends to one file whose last pieces have yet to be written. Each inode has one at most.
+#[derive(Default)]
+pub struct Pieces {
+    unfinished: RefCell<Vec<Rc<Append>>>,
+    finished: Notify,
+}
+
+/// An append of which some pieces have been written.
+pub struct Append {
+    inode: NodeId,
+    first: Write,
+    /// Where in the file that piece went.
+    start: u64,
+    length: u64,
+    written: Cell<u64>,
+    is_awaited: Cell<bool>,
+}
+
+impl Append {
+    /// Where the next piece must go.
+    pub fn end(&self) -> u64 {
+        self.start + self.written.get()
+    }
+
+    /// Whether its thread is seen to have left the call.
+    pub async fn has_ended(&self, kernel: &dyn Kernel) -> Ended {
+        let call = kernel.write_call(self.first.clone(), false).await;
+        match (call.bytes_to_come, call.place) {
+            (1.., _) => Ended::No,
+            (0, Place::End | Place::Offset) => Ended::Yes,
+            (0, _) => Ended::Perhaps,
+        }
+    }
+
+    fn goes_on_with(&self, write: &Write) -> bool {
+        (write.thread, write.offset) == (self.first.thread, self.first.offset + self.written.get())
+            && self.written.get() + write.data.len() as u64 <= self.length
+    }
+}
+
+/// What a look at an appender shows.
+#[derive(PartialEq, Eq)]
+pub enum Ended {
+    /// It is in a call like that append.
+    No,
+    /// It is in another write.
+    Yes,
+    /// It is in no write that can be seen.
+    Perhaps,
+}
+
+impl Pieces {
+    /// Notes that the `first` piece of a call has gone to `start`. This must be done in the turn in which the file system
+    /// has let go of the lock.
+    pub fn begin(&self, inode: NodeId, first: &Write, start: u64, bytes_to_come: u64) {
+        let written = first.data.len() as u64;
+        self.unfinished.borrow_mut().push(Rc::new(Append {
+            inode,
+            first: first.clone(),
+            start,
+            length: written + bytes_to_come,
+            written: written.into(),
+            is_awaited: true.into(),
+        }));
+    }
+
+    /// The append of which `write` is the next piece. The kernel keeps an inode locked throughout a call
+    /// (`fuse_direct_write_iter`), so any other write through that inode shows that the append is over.
+    pub fn continued_by(&self, inode: NodeId, write: &Write) -> Option<Rc<Append>> {
+        let append = self.unfinished.borrow().iter().find(|it| it.inode == inode)?.clone();
+        if append.goes_on_with(write) {
+            return Some(append);
+        }
+        self.finish(&append);
+        None
+    }
+
+    /// Notes that `piece` has been written.
+    pub fn advance(&self, append: &Rc<Append>, piece: &Write) {
+        append.written.update(|bytes| bytes + piece.data.len() as u64);
+        if append.written.get() == append.length {
+            self.finish(append);
+        }
+    }
+
+    /// Notes that no more of `append` will come.
+    pub fn finish(&self, append: &Rc<Append>) {
+        self.unfinished.borrow_mut().retain(|other| !Rc::ptr_eq(other, append));
+        self.finished.notify_waiters();
+    }
+
+    /// Whether there is an append to wait for.
+    pub fn are_awaited(&self) -> bool {
+        self.awaited().is_some()
+    }
+
+    fn awaited(&self) -> Option<Rc<Append>> {
+        self.unfinished.borrow().iter().find(|append| append.is_awaited.get()).cloned()
+    }
+
+    /// Waits for that append. If it is not over when this returns, nobody waits for it again.
+    pub async fn outlast(&self, kernel: &dyn Kernel) {
+        let Some(append) = self.awaited() else { return };
+        let finished = async {
+            while self.awaited().is_some_and(|other| Rc::ptr_eq(&other, &append)) {
+                self.finished.notified().await;
+            }
+        };
+        let left = async {
+            sleep(LOOK_EVERY).await;
+            while append.has_ended(kernel).await == Ended::No {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = finished => {}
+            _ = timeout(PIECES_MAX, left) => append.is_awaited.set(false),
+        }
+    }
+}
