@@ -23,6 +23,8 @@ ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuse.allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuseblk.allmend
 install -Dm644 -t %{buildroot}/usr/lib/systemd/system packaging/allmend@.service
+install -Dm644 packaging/sysctl.conf %{buildroot}/usr/lib/sysctl.d/60-allmend.conf
+install -Dm644 packaging/modules.conf %{buildroot}/usr/lib/modules-load.d/allmend.conf
 install -Dm644 -t %{buildroot}/usr/share/allmend packaging/alerts.yml packaging/dashboard.json packaging/example.conf
 install -Dm644 -t %{buildroot}/usr/share/doc/allmend docs/*.md SECURITY.md LICENSE
 install -Dm644 -t %{buildroot}/usr/share/man/man8 manual/man8/*
@@ -34,6 +36,9 @@ install -Dm644 -t %{buildroot}/usr/share/zsh/site-functions manual/_allmend
 %post
 if [ -d /run/systemd/system ]; then
     systemctl daemon-reload || true
+    # As the next boot would, so that a value in /etc/sysctl.d wins over ours.
+    modprobe -q fuse || true
+    /usr/lib/systemd/systemd-sysctl --prefix=/fs/fuse/max_pages_limit || true
 fi
 
 %files
@@ -43,6 +48,8 @@ fi
 /usr/sbin/mount.fuse.allmend
 /usr/sbin/mount.fuseblk.allmend
 /usr/lib/systemd/system/allmend@.service
+/usr/lib/sysctl.d/60-allmend.conf
+/usr/lib/modules-load.d/allmend.conf
 /usr/share/allmend
 %doc /usr/share/doc/allmend
 /usr/share/man/man8/*

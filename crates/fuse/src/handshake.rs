@@ -30,6 +30,12 @@ const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::CACHE_SYMLINKS;
 const WANTED: u64 =
     IN_OLDEST_KERNEL | feature::INIT_EXT | feature::DIRECT_IO_ALLOW_MMAP | feature::HAS_SYNCFS;
 
+/// How many pages a request can have, unless `fs.fuse.max_pages_limit` says otherwise, which came with Linux 6.13.
+const DEFAULT_PAGES_LIMIT: u16 = 256;
+
+/// `UIO_MAXIOV`.
+const SEGMENTS_MAX: u16 = 1024;
+
 /// How the kernel differs from Linux 5.14.
 #[derive(Clone, Copy, Debug)]
 pub struct Features {
@@ -37,22 +43,33 @@ pub struct Features {
     pub maps_direct_files: bool,
     /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
     pub drops_after_write_back: bool,
+    /// After how many pages of its buffer a write is cut, if that can happen to one of up to 1 MiB (`fuse_get_user_pages`).
+    pub cuts_writes_at_pages: Option<u16>,
 }
 
 /// Answers the kernel's first request. With `oldest_kernel`, it agrees to nothing newer than Linux 5.14.
 pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io::Result<Features> {
     let request = Request::parse(request).filter(|request| request.opcode() == Some(Opcode::Init));
     let mut request = request.ok_or_else(|| io::Error::other("the kernel did not start the connection"))?;
-    let (answer, features, minor) = agree(&mut request, oldest_kernel, kernel.page_bytes())?;
+    let limit = kernel.request_pages_limit().unwrap_or(DEFAULT_PAGES_LIMIT);
+    let enough = pages_for_any_write(kernel.page_bytes());
+    let pages = limit.min(if oldest_kernel { DEFAULT_PAGES_LIMIT } else { enough });
+    let (answer, features, minor) = agree(&mut request, oldest_kernel, pages)?;
     kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
     Ok(Features {
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
         drops_after_write_back: minor >= 44,
+        cuts_writes_at_pages: (pages < enough).then_some(pages),
     })
 }
 
+/// The most pages that the buffer of a write of up to 1 MiB can touch. Each segment may begin and end within one.
+pub fn pages_for_any_write(page_bytes: u64) -> u16 {
+    (abi::TRANSFER_BYTES_MAX as u64 / page_bytes) as u16 + 2 * SEGMENTS_MAX
+}
+
 /// Chooses among the features that the kernel offers.
-pub fn agree(request: &mut Request, oldest_kernel: bool, page_bytes: u64) -> io::Result<(InitOut, u64, u32)> {
+pub fn agree(request: &mut Request, oldest_kernel: bool, max_pages: u16) -> io::Result<(InitOut, u64, u32)> {
     let offer: InitIn = request.take()?;
     let mut offered = u64::from(offer.flags);
     if offered & feature::INIT_EXT != 0 {
@@ -75,7 +92,7 @@ pub fn agree(request: &mut Request, oldest_kernel: bool, page_bytes: u64) -> io:
         max_background: u16::MAX,
         congestion_threshold: u16::MAX,
         max_write: abi::TRANSFER_BYTES_MAX as u32,
-        max_pages: (abi::TRANSFER_BYTES_MAX as u64 / page_bytes) as u16,
+        max_pages,
         time_granularity_ns: 1,
         ..Default::default()
     };

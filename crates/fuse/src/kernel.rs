@@ -237,6 +237,11 @@ pub trait Kernel {
         GRACE
     }
 
+    /// `fs.fuse.max_pages_limit`, if the kernel has that setting.
+    fn request_pages_limit(&self) -> Option<u16> {
+        None
+    }
+
     /// The size of a page.
     fn page_bytes(&self) -> u64 {
         4096
@@ -281,6 +286,8 @@ pub struct Write {
     pub data: Bytes,
     /// Whether its descriptor has `O_APPEND`.
     pub is_appender: bool,
+    /// See [`Features::cuts_writes_at_pages`](crate::Features::cuts_writes_at_pages).
+    pub cut_at_pages: Option<u16>,
 }
 
 /// What a [`Write`] does not say of its call.

@@ -2,6 +2,7 @@
 //!
 //! `fuse_direct_io` cuts a call when a request has no room for another page, and each segment of a `writev` takes at
 //! least one. No request says that more will follow, so the node looks at the length of the call.
+//! None of this is needed where `fs.fuse.max_pages_limit` is as high as our packages set it.
 //!
 //! Each piece writes its own bytes, and only directly behind the piece before it. If the file ends elsewhere by then,
 //! the piece fails, and the call returns the count of those before it. To make that rare, a recall of the lock and a

@@ -56,7 +56,11 @@ impl Adapter {
         let may_append = inode.size.may_have_been(offset);
         let is_astray =
             write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
-        let may_be_torn = self.may_be_cut(write) && (write.is_appender || may_append && open.is_shared.get());
+        // Each page gives a request at least one byte.
+        let may_be_cut = write
+            .cut_at_pages
+            .is_some_and(|pages| (pages.into()..TRANSFER_BYTES_MAX).contains(&write.data.len()));
+        let may_be_torn = may_be_cut && (write.is_appender || may_append && open.is_shared.get());
         let mut call = if is_astray || may_be_torn {
             Some(kernel.write_call(write.clone(), is_astray).await)
         } else {
@@ -84,12 +88,6 @@ impl Adapter {
             };
         }
         Ok(at != WriteAt::Offset(offset))
-    }
-
-    /// Whether a request of this length may have been cut off from its call for want of pages.
-    fn may_be_cut(&self, write: &Write) -> bool {
-        (TRANSFER_BYTES_MAX / self.cache.kernel.page_bytes() as usize..TRANSFER_BYTES_MAX)
-            .contains(&write.data.len())
     }
 
     /// Puts a request behind the last piece of `append`, or ends that call short. False if the request proves to be of

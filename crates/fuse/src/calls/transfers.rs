@@ -166,7 +166,14 @@ impl Adapter {
         inode.locked_anew();
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
-        let write = Write { thread, ino: file.id.block().0, offset, data, is_appender: has(libc::O_APPEND) };
+        let write = Write {
+            thread,
+            ino: file.id.block().0,
+            offset,
+            data,
+            is_appender: has(libc::O_APPEND),
+            cut_at_pages: self.cache.features.cuts_writes_at_pages,
+        };
         let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;
         failpoint("fuse.write.before_reply").await;
         if has(libc::O_DSYNC) || self.is_closed_unheard(&open, thread).await {

@@ -44,7 +44,7 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
         }
     };
     let is_first = total(&segments) <= TRANSFER_BYTES_MAX as u64
-        && matches!(request_lengths(&segments)[..], [first, _, ..] if first == write.data.len());
+        && matches!(request_lengths(&segments, write.cut_at_pages)[..], [first, _, ..] if first == write.data.len());
     let length = if is_first { total(&segments).min(room_for(write)) } else { 0 };
     WriteCall { place: place_by(write, flags), bytes_to_come: length.saturating_sub(write.data.len() as u64) }
 }
@@ -67,7 +67,7 @@ fn place_among(write: &Write, seen: &Submissions, memory: &Memory) -> Place {
         .filter(|it| it.operation == Operation::Write)
         .filter(|it| it.fd.and_then(|fd| descriptors.field(fd, "ino:")).is_none_or(|ino| ino == write.ino))
         .partition(|it| place_by(write, it.flags) == Place::End);
-    let is_long = |it: &Submission| request_lengths(&it.segments(memory)).len() > 1;
+    let is_long = |it: &Submission| request_lengths(&it.segments(memory), write.cut_at_pages).len() > 1;
     let reaches = |it: &Submission, start| {
         write.offset.checked_sub(start).is_some_and(|skipped| skipped < total(&it.segments(memory)))
             && is_long(it)
@@ -94,23 +94,24 @@ fn total(segments: &[Range<u64>]) -> u64 {
     segments.iter().fold(0, |sum, it| sum.saturating_add(it.end - it.start))
 }
 
-/// The requests that `fuse_direct_io` makes of a buffer. Each segment takes a place for every page that it touches.
-fn request_lengths(segments: &[Range<u64>]) -> Vec<usize> {
+/// The requests that `fuse_direct_io` makes of a buffer, if each has so many places for `pages`. A segment takes one for
+/// every page that it touches.
+fn request_lengths(segments: &[Range<u64>], pages: Option<u16>) -> Vec<usize> {
     let page = rustix::param::page_size() as u64;
-    let (mut lengths, mut places) = (Vec::new(), 0);
+    let (mut lengths, mut places, mut room) = (Vec::new(), 0, 0);
     // The kernel cuts a call short at 2 GiB.
     let mut left = i32::MAX as u64 / page * page;
     for segment in segments {
         let mut start = segment.start;
         while start < segment.end && left > 0 {
-            if places == 0 {
+            if places == 0 || room == 0 {
                 lengths.push(0);
-                places = TRANSFER_BYTES_MAX as u64 / page;
+                (places, room) = (u64::from(pages.unwrap_or(u16::MAX)), TRANSFER_BYTES_MAX as u64);
             }
-            let length = (segment.end - start).min(places * page - start % page).min(left);
+            let length = (segment.end - start).min(places * page - start % page).min(left).min(room);
             places -= (start % page + length).div_ceil(page);
             *lengths.last_mut().expect("one was pushed") += length as usize;
-            (start, left) = (start + length, left - length);
+            (start, left, room) = (start + length, left - length, room - length);
         }
     }
     lengths
@@ -193,10 +194,25 @@ mod tests {
 
     #[test]
     fn a_request_ends_when_its_places_for_pages_are_used_up() {
-        let (page, most) = (rustix::param::page_size(), TRANSFER_BYTES_MAX);
-        assert_eq!(request_lengths(&[0..0, 0..most as u64]), [most]);
-        assert_eq!(request_lengths(&[0..0, 1..most as u64 + 1]), [most - 1, 1]);
+        let page = rustix::param::page_size();
+        let (lengths, most) = (|segments: &[_]| request_lengths(segments, Some(16)), 16 * page);
+        assert_eq!(lengths(&[0..0, 0..most as u64]), [most]);
+        assert_eq!(lengths(&[0..0, 1..most as u64 + 1]), [most - 1, 1]);
         let straddling = page as u64 - 1..page as u64 + 1;
-        assert_eq!(request_lengths(&vec![straddling; most / page / 2 + 1]), [most / page, 2]);
+        assert_eq!(lengths(&vec![straddling; 9]), [16, 2]);
+    }
+
+    #[test]
+    fn under_the_limit_that_the_packages_set_only_its_length_cuts_a_write() {
+        let setting = include_str!("../../../../packaging/sysctl.conf").lines().last().unwrap();
+        let pages = setting.strip_prefix("-fs.fuse.max_pages_limit = ").unwrap().parse().unwrap();
+        assert_eq!(pages, allmend_fuse::pages_for_any_write(4096));
+        // The worst buffer: each segment lies across the edge of a page.
+        let edge = rustix::param::page_size() as u64;
+        let mut segments = vec![edge - 1..edge + 1; 1024];
+        segments[0].end += TRANSFER_BYTES_MAX as u64 - total(&segments);
+        assert_eq!(request_lengths(&segments, Some(pages)), [TRANSFER_BYTES_MAX]);
+        segments[0].end += 1;
+        assert_eq!(request_lengths(&segments, Some(pages)), [TRANSFER_BYTES_MAX, 1]);
     }
 }

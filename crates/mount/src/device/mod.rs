@@ -322,6 +322,10 @@ impl Kernel for Device {
         walker::start((self.path.clone(), self.connection), names).boxed_local()
     }
 
+    fn request_pages_limit(&self) -> Option<u16> {
+        std::fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit").ok()?.trim().parse().ok()
+    }
+
     fn page_bytes(&self) -> u64 {
         rustix::param::page_size() as u64
     }

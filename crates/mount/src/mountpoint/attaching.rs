@@ -1,4 +1,6 @@
 //! The calls that mount and unmount. Root makes them itself; anyone else goes through `fusermount3`.
+//!
+//! Both ways give `max_read`, or a read could be as long as all the pages that the handshake asks for.
 
 use std::io::{self, IoSliceMut};
 use std::mem::MaybeUninit;
@@ -7,6 +9,7 @@ use std::os::unix::net::UnixStream;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
+use allmend_fuse::protocol::abi::TRANSFER_BYTES_MAX;
 use rustix::fs::{CWD, Mode, OFlags};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, MountFlags, MoveMountFlags, UnmountFlags};
 use rustix::mount::{fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsmount, fsopen, move_mount};
@@ -62,7 +65,7 @@ pub fn mount(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> 
 fn open_device(kind: Kind) -> io::Result<(OwnedFd, String)> {
     let device = rustix::fs::open("/dev/fuse", OFlags::RDWR | OFlags::CLOEXEC, Mode::empty())?;
     let mut settings = format!(
-        "fd={},rootmode=40000,user_id=0,group_id={}{}",
+        "fd={},rootmode=40000,max_read={TRANSFER_BYTES_MAX},user_id=0,group_id={}{}",
         device.as_raw_fd(),
         getegid().as_raw(),
         if serves_others() { ",allow_other" } else { "" },
@@ -128,7 +131,7 @@ fn mount_directly(path: &Path, options: &Options, kind: Kind) -> io::Result<Owne
 
 fn mount_with_helper(path: &Path, options: &Options) -> io::Result<OwnedFd> {
     let settings = format!(
-        "{},noatime,subtype=allmend,fsname={}",
+        "{},noatime,max_read={TRANSFER_BYTES_MAX},subtype=allmend,fsname={}",
         if options.read_only { "ro" } else { "rw" },
         options.source.replace([',', '\\'], "_"),
     );
