@@ -498,14 +498,44 @@ fn a_write_survives_the_close_of_a_registered_descriptor_while_the_ordinary_one_
     if is_left_to_another_process() {
         return;
     }
-    allmend_env::known_race("a-rings-close-confirmed-nothing", "the closed file", || {
-        expect_confirmed(b"pixels", |ring, farm| {
-            let file = File::create(farm.path(0, "frame")).unwrap();
-            ring.register(file.as_raw_fd());
-            write_directly(ring, b"pixels");
-            file
-        });
-    });
+    let beginnings: [fn(&Ring, &File); 3] = [
+        |_, _| {},
+        |_, file| file.write_all_at(b"pi", 0).unwrap(),
+        |ring, file| assert_eq!(ring.run(transfer(WRITE, file, b"pi".as_ptr(), 2)), 2),
+    ];
+    for flags in [0, libc::O_DIRECT] {
+        for begin in beginnings {
+            expect_confirmed(b"pixels", |ring, farm| {
+                let file = create_frame(farm, flags);
+                begin(ring, &file);
+                ring.register(file.as_raw_fd());
+                write_directly(ring, b"pixels");
+                file
+            });
+        }
+    }
+}
+
+fn create_frame(farm: &Farm, flags: libc::c_int) -> File {
+    File::options().write(true).create_new(true).custom_flags(flags).open(farm.path(0, "frame")).unwrap()
+}
+
+#[test]
+fn a_rings_write_through_an_ordinary_descriptor_waits_for_no_commit() {
+    if is_left_to_another_process() {
+        return;
+    }
+    for flags in [0, libc::O_DIRECT] {
+        let farm = Farm::new(1);
+        let commits = || farm.node(0).log().matches("failpoint fs.flush.before_commit\n").count();
+        let file = create_frame(&farm, flags);
+        farm.node(0).set_failpoints("fs.flush.before_commit sleep:1");
+        assert_eq!(Ring::new(0).run(transfer(WRITE, &file, b"pi".as_ptr(), 2)), 2);
+        assert_eq!(commits(), 0);
+        drop(file);
+        wait_until("the close to be counted", || commits() == 1);
+        farm.finish();
+    }
 }
 
 /// A second `mmap` holds the program's memory while it waits for a write-back, which the truncate holds up.

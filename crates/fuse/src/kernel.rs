@@ -90,14 +90,8 @@ pub trait Kernel {
         false
     }
 
-    /// Whether `thread` is changing the file with the number `ino` through a direct descriptor of `io_uring`, whose close sends
-    /// no `FLUSH`. The file `has_other_writers` if it has been opened for writing more than once.
-    fn uses_direct_descriptor(
-        &self,
-        _thread: u32,
-        _ino: u64,
-        _has_other_writers: bool,
-    ) -> LocalBoxFuture<'static, bool> {
+    /// Whether `write` may have come through a direct descriptor of `io_uring`, whose close sends no `FLUSH`.
+    fn uses_direct_descriptor(&self, _write: Write) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
 

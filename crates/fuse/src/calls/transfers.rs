@@ -176,7 +176,7 @@ impl Adapter {
         };
         let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;
         failpoint("fuse.write.before_reply").await;
-        if has(libc::O_DSYNC) || self.is_closed_unheard(&open, thread).await {
+        if has(libc::O_DSYNC) || self.is_closed_unheard(&open, &write, has(libc::O_DIRECT)).await {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
         if self.interrupts.is_unwanted(request) {
@@ -189,15 +189,6 @@ impl Adapter {
         }
         inode.size.failed_writer.take();
         written
-    }
-
-    /// Makes durable that `request` has made or truncated a file, if it may have come by a direct descriptor of `io_uring`,
-    /// whose close will not wait for us. A ring leaves every such call to a worker.
-    pub(super) async fn confirm_for_ring(&self, request: &Request) -> Result<(), Errno> {
-        if self.cache.kernel.is_ring_worker(request.header.thread) {
-            Box::pin(self.fs.commit_all()).await.map_err(errno)?;
-        }
-        Ok(())
     }
 
     /// Writes back a page that was dirtied through a mapping. That never extends the file.
@@ -241,7 +232,7 @@ impl Adapter {
         inode.locked_anew();
         let _allocating = (!keep_size).then(|| inode.size.allocating());
         failpoint("fuse.allocate.begin").await;
-        let must_confirm = self.is_closed_unheard(&open, request.header.thread).await;
+        let must_confirm = self.is_by_ring_worker(&open, request.header.thread);
         let punches = !matches!(how, Allocate::Reserve { .. });
         let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
         file.note_change();

@@ -11,11 +11,7 @@ use crate::callers::dialects::FOREIGN;
 use crate::callers::procfs::{is_ring_worker, read};
 use crate::callers::submissions::{Operation, Submission, Submissions};
 use crate::callers::syscall::{Descriptors, Memory, is_worker, registers, stack, submissions};
-use crate::mountpoint::{Connection, MountTable};
 use crate::threads::spawn_blocking;
-
-/// So many of a program's descriptors are searched for one of a file.
-const DESCRIPTORS_MAX: usize = 1024;
 
 /// See [`Kernel::write_call`](allmend_fuse::Kernel::write_call).
 pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
@@ -124,40 +120,39 @@ fn room_for(write: &Write) -> u64 {
     limits.lines().find_map(limit).unwrap_or(u64::MAX).saturating_sub(write.offset)
 }
 
-/// See [`Kernel::uses_direct_descriptor`](allmend_fuse::Kernel::uses_direct_descriptor). A ring's entries may be hidden or reused,
-/// so it is taken to unless its program is seen to have an ordinary descriptor.
-pub fn uses_direct_descriptor(
-    thread: u32,
-    connection: Connection,
-    ino: u64,
-    has_other_writers: bool,
-) -> bool {
+/// See [`Kernel::uses_direct_descriptor`](allmend_fuse::Kernel::uses_direct_descriptor). A ring's entries may be hidden or
+/// reused. So it is taken to, unless none of them writes to a registered file, and one is this very write.
+pub fn uses_direct_descriptor(write: &Write) -> bool {
+    let (thread, memory) = (write.thread, Memory::of(write.thread));
     let call = registers(thread);
-    // A thread that dumps core is in no call either, and has no descriptor.
-    if !call.map_or_else(|| is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter) {
-        // Of a worker that may not be traced, only the name shows.
-        return is_ring_worker(thread);
+    // Of a worker that may not be traced, only the name shows.
+    if !call
+        .map_or_else(|| is_ring_worker(thread) || is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter)
+    {
+        return false;
     }
-    let Some(seen) = submissions(thread, call, &Memory::of(thread)) else { return false };
-    let named = || seen.all.iter().filter(|it| it.operation == Operation::Write).map(|it| it.fd);
-    let open =
-        std::fs::read_dir(format!("/proc/{thread}/fdinfo")).into_iter().flatten().take(DESCRIPTORS_MAX);
-    let open = open.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+    let Some(seen) = submissions(thread, call, &memory).filter(|seen| !seen.has_hidden) else { return true };
+    let is_write = |entry: &&Submission| entry.operation == Operation::Write;
     let mut descriptors = Descriptors::of(thread);
-    // The flags are in octal, and the last digit has the mode.
-    let writes_to_it = |fd| {
-        descriptors.field(fd, "ino:") == Some(ino)
-            && descriptors.field(fd, "flags:").is_some_and(|it| it % 10 != 0)
-            && descriptors
-                .field(fd, "mnt_id:")
-                .is_some_and(|mount| is_of_this_volume(thread, mount, connection))
+    let is_this_write = |entry: &Submission| {
+        let before = entry
+            .offset
+            .filter(|_| !write.is_appender)
+            .map_or(Some(0), |start| write.offset.checked_sub(start));
+        before.is_some_and(|before| has_request(&entry.segments(&memory), before, write))
+            && entry.fd.and_then(|fd| descriptors.field(fd, "ino:")) == Some(write.ino)
     };
-    has_other_writers && named().any(|fd| fd.is_none()) || !named().flatten().chain(open).any(writes_to_it)
+    seen.all.iter().chain(&seen.ended).filter(is_write).any(|entry| entry.fd.is_none())
+        || !seen.all.iter().filter(is_write).any(is_this_write)
 }
 
-/// Whether the `mount` of `thread` is seen to be of this `connection`. Any other file system can have the same file numbers.
-fn is_of_this_volume(thread: u32, mount: u64, connection: Connection) -> bool {
-    MountTable::of(thread).is_ok_and(|table| table.with_id(mount).is_some_and(|it| it.is_of(connection)))
+/// Whether a call with this buffer sends a request as long as `write`, after so many bytes.
+fn has_request(segments: &[Range<u64>], bytes_before: u64, write: &Write) -> bool {
+    let mut sent = 0;
+    request_lengths(segments, write.cut_at_pages).into_iter().any(|length| {
+        sent += length as u64;
+        length == write.data.len() && sent - length as u64 == bytes_before
+    })
 }
 
 /// See [`Kernel::asks_to_truncate`](allmend_fuse::Kernel::asks_to_truncate).

@@ -179,16 +179,8 @@ impl Kernel for Device {
         procfs::is_ring_worker(thread)
     }
 
-    fn uses_direct_descriptor(
-        &self,
-        thread: u32,
-        ino: u64,
-        has_other_writers: bool,
-    ) -> LocalBoxFuture<'static, bool> {
-        let connection = self.connection;
-        let look = spawn_blocking(move || {
-            writers::uses_direct_descriptor(thread, connection, ino, has_other_writers)
-        });
+    fn uses_direct_descriptor(&self, write: Write) -> LocalBoxFuture<'static, bool> {
+        let look = spawn_blocking(move || writers::uses_direct_descriptor(&write));
         // The look may wait for a `munmap` or an `execve` that waits for this request.
         allmend_env::timeout(LOOK_MAX, look).map(|it| !matches!(it, Ok(Ok(false)))).boxed_local()
     }
