@@ -348,9 +348,7 @@ fn a_read_that_has_ended_is_not_made_again_though_its_ring_is_busy() {
     if !has_readable_io_uring() {
         return allmend_env::skipped("a node cannot read the rings of io_uring here");
     }
-    allmend_env::known_bug("an-ended-read-was-made-again", "a synced store was undone", || {
-        expect_no_second_read(allmend_torture::calls::keep_io_uring_busy);
-    });
+    expect_no_second_read(allmend_torture::calls::keep_io_uring_busy);
 }
 
 fn expect_no_second_read(prepare: impl FnOnce()) {

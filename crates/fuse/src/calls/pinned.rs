@@ -8,7 +8,7 @@
 //! previous read, we look where its buffer is, and write the bytes to the mapped file as its stores would have.
 //!
 //! The buffer of a read by `io_uring` can only be guessed. So wherever the kernel would make such a read again, it is sent
-//! back instead, until a try has met no write-back.
+//! back instead, until a try has met no write-back. Nothing is ever written on such a guess: the read fails instead.
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};

@@ -13,8 +13,9 @@ const ENTRIES_OFFSET: u64 = 0x1000_0000;
 const ENTRY_BYTES: usize = 64;
 const BLOCKS_MAX: u64 = 1 << 16;
 
-/// `IOSQE_FIXED_FILE` and `IOSQE_BUFFER_SELECT`.
+/// `IOSQE_FIXED_FILE`, `IOSQE_ASYNC` and `IOSQE_BUFFER_SELECT`.
 const FIXED_FILE: u8 = 1;
+const BY_WORKER: u8 = 1 << 4;
 const BUFFER_SELECT: u8 = 1 << 5;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -34,6 +35,8 @@ pub struct Submission {
     pub flags: u32,
     /// False if the program may have reused its list of segments, or has left the choice of a buffer to the kernel.
     pub is_buffer_certain: bool,
+    /// Whether a worker answers `EAGAIN` by trying again, and does not pass it to the program (`io_wq_submit_work`).
+    pub is_repeated_by_worker: bool,
     is_scattered: bool,
     address: u64,
     count: u64,
@@ -52,7 +55,7 @@ pub struct Submissions {
     pub all: Vec<Submission>,
     /// Those of rings that look idle. That proves nothing: a message or a multishot operation adds completions.
     pub ended: Vec<Submission>,
-    /// Whether it may have a ring that cannot be read, as none can before Linux 6.10.
+    /// Whether there may be more: too many to read, or in a ring that cannot be read, as none can before Linux 6.10.
     pub has_hidden: bool,
 }
 
@@ -60,7 +63,7 @@ pub struct Submissions {
 pub fn of_aio(memory: &Memory, count: u64, address: u64) -> Option<Submissions> {
     let pointers = memory.words(address, count.min(BLOCKS_MAX) as usize)?;
     let all = pointers.into_iter().filter_map(|block| from_block(&memory.read(block, ENTRY_BYTES)?));
-    Some(Submissions { all: all.collect(), ..Default::default() })
+    Some(Submissions { all: all.collect(), has_hidden: count > BLOCKS_MAX, ..Default::default() })
 }
 
 /// Those in the rings of `thread`. `None` if it may not be looked at, or shows no sign of a ring.
@@ -129,6 +132,7 @@ fn from_block(block: &[u8]) -> Option<Submission> {
         offset: Some(u64::from_ne_bytes(field(block, 40))),
         flags: (u64::from_ne_bytes(field(block, 8)) >> 32) as u32,
         is_buffer_certain: true,
+        is_repeated_by_worker: false,
         is_scattered,
         address: u64::from_ne_bytes(field(block, 24)),
         count: u64::from_ne_bytes(field(block, 32)),
@@ -151,6 +155,7 @@ fn from_entry(entry: &[u8]) -> Option<Submission> {
         offset: Some(u64::from_ne_bytes(field(entry, 8))).filter(|offset| *offset != u64::MAX),
         flags: u32::from_ne_bytes(field(entry, 28)),
         is_buffer_certain: !is_scattered && entry[1] & BUFFER_SELECT == 0,
+        is_repeated_by_worker: entry[1] & BY_WORKER != 0,
         is_scattered,
         address: u64::from_ne_bytes(field(entry, 16)),
         count: u32::from_ne_bytes(field(entry, 24)).into(),

@@ -166,16 +166,27 @@ pub fn buffer_of(
     let (call, memory, mut descriptors) = (registers(thread), Memory::of(thread), Descriptors::of(thread));
     let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
     let Some((number, [fd, address, count, offset, ..])) = call.filter(|call| reads.contains(&call.0)) else {
-        let Submissions { all, ended, .. } = match call.map(|call| call.0) {
+        let Submissions { all, ended, has_hidden } = match call.map(|call| call.0) {
             Some(FOREIGN) => return Buffer::PerhapsMapped,
             Some(libc::SYS_io_uring_enter) if may_repeat => return Buffer::Repeatable,
             _ => submissions(thread, call, &memory).unwrap_or_default(),
         };
-        let mut among = |all| buffer_among(all, &memory, &mut descriptors, &mappings, ino, bytes.clone());
-        return among(&all).unwrap_or_else(|| match among(&ended) {
-            None | Some(Buffer::Elsewhere) => Buffer::Elsewhere,
-            Some(_) => Buffer::PerhapsMapped,
-        });
+        let mut among =
+            |all: &[_]| buffer_among(all, &memory, &mut descriptors, &mappings, ino, bytes.clone());
+        if let Some((libc::SYS_io_submit, _)) = call {
+            // These are the arguments of the call in which the thread is asleep.
+            return if has_hidden { Buffer::PerhapsMapped } else { among(&all).unwrap_or(Buffer::Elsewhere) };
+        }
+        let candidates = if among(&all).is_some() { all } else { ended };
+        // A ring's entry may have ended long ago, so nothing is written on its word.
+        let may_be_mapped =
+            |it: &Submission| !matches!(among(std::slice::from_ref(it)), None | Some(Buffer::Elsewhere));
+        let suspects: Vec<_> = candidates.into_iter().filter(may_be_mapped).collect();
+        return match () {
+            () if suspects.is_empty() => Buffer::Elsewhere,
+            () if may_repeat && suspects.iter().all(|it| it.is_repeated_by_worker) => Buffer::Repeatable,
+            () => Buffer::PerhapsMapped,
+        };
     };
     let segments = memory.buffer(!matches!(number, libc::SYS_read | libc::SYS_pread64), address, count);
     let mut field = |name| descriptors.field(fd as i32, name);
