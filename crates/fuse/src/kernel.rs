@@ -267,7 +267,7 @@ pub enum Sight {
     Hidden,
 }
 
-/// A `WRITE` that has yet to be answered.
+/// A `WRITE` of a program.
 #[derive(Clone)]
 pub struct Write {
     /// Its sender.
@@ -280,6 +280,8 @@ pub struct Write {
     pub data: Bytes,
     /// Whether its descriptor has `O_APPEND`.
     pub is_appender: bool,
+    /// Whether it has had its reply, so that its sender may be anywhere by now.
+    pub is_answered: bool,
     /// See [`Features::cuts_writes_at_pages`](crate::Features::cuts_writes_at_pages).
     pub cut_at_pages: Option<u16>,
 }

@@ -82,7 +82,7 @@ impl Pieces {
         let written = first.data.len() as u64;
         self.unfinished.borrow_mut().push(Rc::new(Append {
             inode,
-            first: first.clone(),
+            first: Write { is_answered: true, ..first.clone() },
             start,
             length: written + bytes_to_come,
             written: written.into(),

@@ -172,6 +172,7 @@ impl Adapter {
             offset,
             data,
             is_appender: has(libc::O_APPEND),
+            is_answered: false,
             cut_at_pages: self.cache.features.cuts_writes_at_pages,
         };
         let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;

@@ -48,6 +48,13 @@ pub(crate) fn registers(thread: u32) -> Option<Call> {
     if is_working_for_a_ring { Some((libc::SYS_io_uring_enter, [0; 6])) } else { call }
 }
 
+/// The same for a thread that is waiting for our reply. It must go to sleep, however long it is kept from a processor, so
+/// this never gives up.
+pub(crate) fn registers_of_waiter(thread: u32) -> Option<Call> {
+    while call_line(thread).is_none() {}
+    registers(thread)
+}
+
 /// Whether `call` reads or writes a pipe, a socket or the like, and so cannot have sent a request.
 fn moves_no_files_bytes(thread: u32, (number, [fd, ..]): Call) -> bool {
     [libc::SYS_read, libc::SYS_readv, libc::SYS_write, libc::SYS_writev].contains(&number)
@@ -163,7 +170,8 @@ pub fn buffer_of(
     if mappings.is_empty() {
         return Buffer::Elsewhere;
     }
-    let (call, memory, mut descriptors) = (registers(thread), Memory::of(thread), Descriptors::of(thread));
+    let (call, memory, mut descriptors) =
+        (registers_of_waiter(thread), Memory::of(thread), Descriptors::of(thread));
     let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
     let Some((number, [fd, address, count, offset, ..])) = call.filter(|call| reads.contains(&call.0)) else {
         let Submissions { all, ended, has_hidden } = match call.map(|call| call.0) {

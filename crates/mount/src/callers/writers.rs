@@ -10,12 +10,15 @@ use allmend_fuse::{Place, Write, WriteCall};
 use crate::callers::dialects::FOREIGN;
 use crate::callers::procfs::{is_ring_worker, read};
 use crate::callers::submissions::{Operation, Submission, Submissions};
-use crate::callers::syscall::{Descriptors, Memory, is_worker, registers, stack, submissions};
 use crate::threads::spawn_blocking;
+use crate::callers::syscall::{
+    Descriptors, Memory, is_worker, registers, registers_of_waiter, stack, submissions,
+};
 
 /// See [`Kernel::write_call`](allmend_fuse::Kernel::write_call).
 pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
-    let (call, memory) = (registers(write.thread), Memory::of(write.thread));
+    let call = if write.is_answered { registers(write.thread) } else { registers_of_waiter(write.thread) };
+    let memory = Memory::of(write.thread);
     let placed = |place| WriteCall { place, bytes_to_come: 0 };
     let (segments, flags) = match call {
         Some((libc::SYS_write | libc::SYS_pwrite64, [_, address, count, ..])) => {
@@ -124,7 +127,7 @@ fn room_for(write: &Write) -> u64 {
 /// reused. So it is taken to, unless none of them writes to a registered file, and one is this very write.
 pub fn uses_direct_descriptor(write: &Write) -> bool {
     let (thread, memory) = (write.thread, Memory::of(write.thread));
-    let call = registers(thread);
+    let call = registers_of_waiter(thread);
     // Of a worker that may not be traced, only the name shows.
     if !call
         .map_or_else(|| is_ring_worker(thread) || is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter)
@@ -158,7 +161,8 @@ fn has_request(segments: &[Range<u64>], bytes_before: u64, write: &Write) -> boo
 /// See [`Kernel::asks_to_truncate`](allmend_fuse::Kernel::asks_to_truncate).
 pub async fn asks_to_truncate(thread: u32, size: u64, patience: Duration) -> Option<bool> {
     // The kernel's own truncate does not pass through the VFS.
-    let look = move || (registers(thread), stack(thread).is_some_and(|it| it.contains("notify_change")));
+    let look =
+        move || (registers_of_waiter(thread), stack(thread).is_some_and(|it| it.contains("notify_change")));
     let call = match spawn_blocking(look).await.ok()? {
         (_, true) | (Some((libc::SYS_ftruncate, _)), _) => return Some(true),
         (Some((FOREIGN, _)), _) => return None,
