@@ -370,8 +370,13 @@ fn appends_of_many_segments_that_race_are_each_written_whole() {
 }
 
 /// Appends 600 segments through `log`, by `RWF_APPEND`. The last is the one byte of a local file, which is given to
-/// `meddle` once the first request has been written. Returns the call's count.
-fn append_while_the_buffer_changes(farm: &Farm, log: &File, meddle: impl FnOnce(&File)) -> usize {
+/// `meddle` once the first request has been written. The same thread `then` goes on with the call's count.
+fn append_while_the_buffer_changes(
+    farm: &Farm,
+    log: &File,
+    meddle: impl FnOnce(&File),
+    then: impl FnOnce(usize) + Send,
+) {
     let source = tempfile::tempfile().unwrap();
     source.write_all_at(b"a", 0).unwrap();
     let (mapping, mut parts) = (Mapping::new(&source, 1, true), [IoSlice::new(b"a"); 600]);
@@ -379,8 +384,8 @@ fn append_while_the_buffer_changes(farm: &Farm, log: &File, meddle: impl FnOnce(
     #[allow(unsafe_code)]
     let last = unsafe { std::slice::from_raw_parts(mapping.address(), 1) };
     parts[599] = IoSlice::new(last);
-    let call = || pwritev2(log, &parts, 0, ReadWriteFlags::APPEND).unwrap();
-    hold(&farm.node(0), "fuse.write.before_reply", call, || meddle(&source))
+    let call = || then(pwritev2(log, &parts, 0, ReadWriteFlags::APPEND).unwrap());
+    hold(&farm.node(0), "fuse.write.before_reply", call, || meddle(&source));
 }
 
 #[test]
@@ -389,7 +394,8 @@ fn an_append_by_flag_whose_buffer_changes_meanwhile_is_written_once() {
     let log = File::create(farm.path(0, "log")).unwrap();
     let reader = File::open(farm.path(1, "log")).unwrap();
     append_by_flag(&log, b"a");
-    assert_eq!(append_while_the_buffer_changes(&farm, &log, |last| last.write_all_at(b"z", 0).unwrap()), 600);
+    let change = |last: &File| last.write_all_at(b"z", 0).unwrap();
+    append_while_the_buffer_changes(&farm, &log, change, |count| assert_eq!(count, 600));
     assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "a".repeat(600) + "z");
     drop((log, reader));
     farm.finish();
@@ -399,10 +405,12 @@ fn an_append_by_flag_whose_buffer_changes_meanwhile_is_written_once() {
 fn an_append_that_goes_where_a_short_one_ended_is_written() {
     let farm = Farm::new(2);
     let log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
-    let count = append_while_the_buffer_changes(&farm, &log, |last| last.set_len(0).unwrap());
-    assert_eq!(count, 599);
-    log.set_len(599).unwrap();
-    (&log).write_all(b"z").unwrap();
+    let take_away = |last: &File| last.set_len(0).unwrap();
+    append_while_the_buffer_changes(&farm, &log, take_away, |count| {
+        assert_eq!(count, 599);
+        log.set_len(599).unwrap();
+        (&log).write_all(b"z").unwrap();
+    });
     assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "a".repeat(599) + "z");
     drop(log);
     farm.finish();

@@ -23,9 +23,13 @@ fn is_full_of(farm: &Farm, byte: u8) -> bool {
     fs::read(farm.path(0, "file")).unwrap().iter().all(|it| *it == byte)
 }
 
-/// The node `reader` reads the file in the middle of a copy, each of whose fills is `slowed` until that read has ended.
-/// Returns whether the sync succeeds, and whether the copy is kept.
 fn read_during_a_copy(reader: usize, slowed: &str) -> (bool, bool) {
+    during_a_copy(reader, slowed, |_, watched| watched.read_exact_at(&mut [0], 0).unwrap())
+}
+
+/// Does `meanwhile` in the middle of a copy, each of whose fills is `slowed` until then. It is given a descriptor of the
+/// file on the node `reader`. Returns whether the sync succeeds, and whether the copy is kept.
+fn during_a_copy(reader: usize, slowed: &str, meanwhile: impl FnOnce(&Farm, &File)) -> (bool, bool) {
     let farm = Farm::new(2);
     let ((file, mapping), watched) = (map(&farm, LEN), File::open(farm.path(reader, "file")).unwrap());
     mapping.forbid_read_ahead();
@@ -33,7 +37,7 @@ fn read_during_a_copy(reader: usize, slowed: &str) -> (bool, bool) {
     std::thread::scope(|scope| {
         scope.spawn(|| mapping.copy_as_a_stranger(&vec![1; LEN]));
         wait_until("the first pages to be pinned", || mapping.is_cached(LEN / 8));
-        watched.read_exact_at(&mut [0], 0).unwrap();
+        meanwhile(&farm, &watched);
         farm.node(0).clear_failpoints();
     });
     let outcome = (file.sync_all().is_ok(), is_full_of(&farm, 1));
@@ -42,24 +46,19 @@ fn read_during_a_copy(reader: usize, slowed: &str) -> (bool, bool) {
     outcome
 }
 
-/// The copy must be kept, unless it is so slow that it `may_fail`, and the sync then says so.
-fn expect_kept(reader: usize, slowed: &'static str, may_fail: bool) {
-    allmend_env::known_race("a-copy-into-a-mapping-was-lost", "the copy was lost", move || {
-        let (has_synced, is_kept) = read_during_a_copy(reader, slowed);
-        assert!(if has_synced { is_kept } else { may_fail }, "the copy was lost");
-    });
-}
-
 #[test]
 fn a_copy_into_a_mapping_is_kept_though_the_file_is_read_meanwhile() {
-    for reader in [1, 0] {
-        expect_kept(reader, "sleep:10", false);
+    for (reader, slowed) in [(1, "sleep:10"), (0, "sleep:10"), (1, "sleep:400")] {
+        assert_eq!(read_during_a_copy(reader, slowed), (true, true), "the copy was lost");
     }
 }
 
 #[test]
-fn a_slow_copy_is_kept_or_fails_its_sync() {
-    expect_kept(1, "sleep:400", true);
+fn a_copy_into_a_mapping_is_kept_though_another_node_opens_the_file_meanwhile() {
+    allmend_env::known_race("a-copy-into-a-mapping-was-lost", "the copy was lost", || {
+        let open = |farm: &Farm, _: &File| drop(File::open(farm.path(1, "file")).unwrap());
+        assert_eq!(during_a_copy(1, "sleep:400", open), (true, true), "the copy was lost");
+    });
 }
 
 /// Copies a byte into a private mapping of a file that it has opened only for reading.
@@ -117,20 +116,18 @@ fn a_long_copy_out_of_a_mapping_fails_no_sync() {
 #[test]
 fn a_copy_that_finds_all_its_pages_present_is_kept() {
     const LEN: usize = 1024 * PAGE;
-    allmend_env::known_race("a-copy-into-a-mapping-was-lost", "the copy was lost", || {
-        let farm = Farm::new(2);
-        let ((file, mapping), watched) = (map(&farm, LEN), File::open(farm.path(1, "file")).unwrap());
-        let step = |_| {
-            watched.read_exact_at(&mut [0], 0).unwrap();
-            std::thread::sleep(Duration::from_millis(30));
-        };
-        beside(1, step, || {
-            for round in 1..=40 {
-                let bytes = vec![round; LEN];
-                (0..LEN).step_by(PAGE).for_each(|offset| _ = mapping.get(offset));
-                mapping.copy_as_a_stranger(&bytes);
-                assert!(file.sync_all().is_err() || is_full_of(&farm, round), "the copy was lost");
-            }
-        });
+    let farm = Farm::new(2);
+    let ((file, mapping), watched) = (map(&farm, LEN), File::open(farm.path(1, "file")).unwrap());
+    let step = |_| {
+        watched.read_exact_at(&mut [0], 0).unwrap();
+        std::thread::sleep(Duration::from_millis(30));
+    };
+    beside(1, step, || {
+        for round in 1..=40 {
+            let bytes = vec![round; LEN];
+            (0..LEN).step_by(PAGE).for_each(|offset| _ = mapping.get(offset));
+            mapping.copy_as_a_stranger(&bytes);
+            assert!(file.sync_all().is_err() || is_full_of(&farm, round), "the copy was lost");
+        }
     });
 }

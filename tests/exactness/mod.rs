@@ -18,6 +18,7 @@ mod mappings;
 mod names;
 mod one_inode;
 mod privileges;
+mod pins;
 mod rare_calls;
 mod rig;
 mod rights;

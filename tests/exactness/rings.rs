@@ -516,6 +516,19 @@ fn a_write_survives_the_close_of_a_registered_descriptor_while_the_ordinary_one_
     }
 }
 
+#[test]
+fn a_direct_write_through_a_direct_descriptor_survives_a_node_that_cannot_trace_its_caller() {
+    if is_left_to_another_process() {
+        return;
+    }
+    allmend_env::known_race("a-rings-close-confirmed-nothing", "the closed file", || {
+        expect_confirmed_on(farm_that_cannot_trace(), b"pixels", |ring, farm| {
+            open_directly_with(ring, farm, libc::O_CREAT | libc::O_DIRECT | libc::O_NONBLOCK);
+            write_directly(ring, b"pixels");
+        });
+    });
+}
+
 fn create_frame(farm: &Farm, flags: libc::c_int) -> File {
     File::options().write(true).create_new(true).custom_flags(flags).open(farm.path(0, "frame")).unwrap()
 }

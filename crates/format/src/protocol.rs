@@ -53,6 +53,9 @@ impl Protocols {
     /// The first version in which a node says how a file was when it freed it.
     pub const FREED_FILES: u16 = 7;
 
+    /// The first version in which a node that has a file mapped for writing reads it for the others.
+    pub const MAPPERS: u16 = 9;
+
     /// The first version in which a node hears that a file has shrunk.
     pub const SHRINKING: u16 = 5;
 

@@ -12,7 +12,7 @@ use crate::inode::{Provisional, Shared, now, told_attr};
 use crate::names::{Consulted, Question};
 use crate::{Attr, Caller, Capability, Error, Fs, Growth, Permissions, Result, Root, SetAttr, WRITE, peers};
 
-/// Asks a directory's owner for the directory's attributes.
+/// Asks a directory's owner, or a file's mapper, for its attributes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stat;
 
@@ -24,6 +24,11 @@ impl Question for Stat {
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer> {
         fs.directories.shown.note_all(dir.id);
         Ok(bytes::Bytes::copy_from_slice(dir.fields().as_bytes()))
+    }
+
+    /// A store moves the file's times when it is written back.
+    fn shows_stores_to(&self) -> std::ops::Range<u64> {
+        0..u64::MAX
     }
 }
 
@@ -61,7 +66,15 @@ impl Fs {
         })
     }
 
-    /// The attributes of `file`, and its lock unless they came from a directory's owner.
+    /// [`Fs::stat`], but only a directory can come without its lock.
+    pub(crate) async fn stat_and_lock(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
+        if file.is_directory() {
+            return self.stat(file).await;
+        }
+        self.shared(file).await.map(|locked| (self.attr(&locked), Some(locked)))
+    }
+
+    /// The attributes of `file`, and its lock unless they came from a directory's owner or a file's mapper.
     pub(crate) async fn stat(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
         if let Some(locked) = self.shared_at_once(file) {
             return Ok((self.attr(&locked), Some(locked)));

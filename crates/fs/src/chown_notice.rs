@@ -83,6 +83,7 @@ impl Fs {
 
     pub(crate) fn serve_new_owners(&self) {
         self.serve(peers::CHOWN_NOTICE, async |fs, _, file: FileId| {
+            fs.unanswered.overtake(file);
             failpoint("fs.given_away.begin").await;
             if let Some(kernel) = fs.kernel_cache()
                 && (fs.is_open(file) || kernel.knows(file))

@@ -48,6 +48,16 @@ pub trait KernelCache {
         false
     }
 
+    /// Writes back the stores so far to these `bytes` of `file`, and drops no page. False if that cannot be done.
+    fn write_back(&self, _file: FileId, _bytes: std::ops::Range<u64>) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
+    /// How many changes of the bytes or the size of `file` have begun while it may have had dirty pages.
+    fn changes_beside_stores(&self, _file: FileId) -> u64 {
+        0
+    }
+
     /// Whether `file` is open for writing.
     fn is_being_written(&self, _file: FileId) -> bool {
         false

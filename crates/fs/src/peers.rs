@@ -43,6 +43,12 @@ pub const WITHDRAW: Channel = Channel(43);
 /// From a directory's owner: is the caller of this change still waiting?
 pub const CONFIRM: Channel = Channel(44);
 
+/// For a file's mapper: what are these bytes?
+pub const READ: Channel = Channel(90);
+
+/// For a file's mapper: which extended attributes has it?
+pub const XATTR_NAMES: Channel = Channel(91);
+
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 

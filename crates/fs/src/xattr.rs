@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Shared, now};
-use crate::names::Question;
+use crate::names::{Consulted, Question};
 use crate::silent::restart_if_void;
 use crate::space::Reservation;
 use crate::{Caller, Error, Fs, Permissions, READ, Result, Root, SetXattr, WRITE, acl, peers};
@@ -39,6 +39,30 @@ impl Question for GetXattr<'_> {
     }
 }
 
+/// Asks a file's mapper for the names of its attributes.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListXattrs;
+
+impl Question for ListXattrs {
+    const CHANNEL: Channel = peers::XATTR_NAMES;
+    type Answer = Vec<Vec<u8>>;
+
+    async fn answer(&self, fs: &Fs, file: &Shared) -> Result<Self::Answer> {
+        let (mut names, mut bytes) = (Vec::new(), 0);
+        let collect = |key: u64, name: &[u8]| {
+            if key.is_multiple_of(XATTR_PLACE_KEYS) {
+                bytes += name.len() + 1;
+                names.push(name.to_vec());
+            }
+            Ok(if bytes > LIST_BYTES_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
+        };
+        match Tree::of(fs, file).scan(XATTRS, collect).await? {
+            Some(()) => Err(Error::TooManyAttributes),
+            None => Ok(names),
+        }
+    }
+}
+
 impl Fs {
     /// The value of the attribute `name` of `file`.
     pub async fn getxattr(&self, file: FileId, name: &[u8]) -> Result<Vec<u8>> {
@@ -60,23 +84,22 @@ impl Fs {
 
     /// The names of the attributes of `file`.
     pub async fn listxattr(&self, file: FileId) -> Result<Vec<Vec<u8>>> {
-        restart_if_void(async || self.listxattr_once(file).await).await
+        let list = async || match file.is_directory() {
+            true => ListXattrs.answer(self, &self.shared(file).await?).await,
+            false => Ok(self.answer(file, &ListXattrs).await?.0),
+        };
+        restart_if_void(list).await
     }
 
-    async fn listxattr_once(&self, file: FileId) -> Result<Vec<Vec<u8>>> {
-        let locked = self.shared(file).await?;
-        let (mut names, mut bytes) = (Vec::new(), 0);
-        let collect = |key: u64, name: &[u8]| {
-            if key.is_multiple_of(XATTR_PLACE_KEYS) {
-                bytes += name.len() + 1;
-                names.push(name.to_vec());
+    /// The permissions of a `file` that is no directory.
+    pub(crate) async fn permissions_of_file(&self, file: FileId) -> Result<Permissions> {
+        restart_if_void(async || {
+            match self.consult_mapper(file, &GetXattr { name: acl::ACCESS.into() }).await? {
+                Consulted::Here(locked) => locked.permissions(self).await,
+                Consulted::There((_, permissions)) => Ok(permissions),
             }
-            Ok(if bytes > LIST_BYTES_MAX { ControlFlow::Break(()) } else { ControlFlow::Continue(()) })
-        };
-        match Tree::of(self, &locked).scan(XATTRS, collect).await? {
-            Some(()) => Err(Error::TooManyAttributes),
-            None => Ok(names),
-        }
+        })
+        .await
     }
 
     /// Sets the attribute `name` of `file`. An access ACL also sets the permissions.

@@ -59,7 +59,7 @@ impl Handle {
 impl Fs {
     /// Opens `file`, which from now on survives its last unlink on any node.
     pub async fn open(&self, file: FileId) -> Result<(Handle, Attr)> {
-        let (attr, locked) = self.stat(file).await?;
+        let (attr, locked) = self.stat_and_lock(file).await?;
         let unpinned = || Handle {
             file,
             open: None,
@@ -163,7 +163,7 @@ impl Fs {
     /// Makes any other node that has changed `file` commit the change. Looking at the file is enough, since
     /// no node may show a change before it is durable. Returns the inode's count of losses, if that is here.
     async fn call_for_changes(&self, file: FileId) -> Result<Option<u32>> {
-        match self.stat(file).await {
+        match self.stat_and_lock(file).await {
             // A directory can be deleted while it is open.
             Err(Error::Stale) => Ok(None),
             seen => Ok(seen?.1.map(|locked| locked.fields().losses.get())),

@@ -8,6 +8,7 @@ mod buffer;
 mod handle;
 mod inline;
 mod loss;
+mod mapper;
 mod mapping;
 mod prefetched;
 mod punch;
@@ -26,6 +27,7 @@ use allmend_format::BLOCK_BYTES;
 pub(crate) use buffer::Buffered;
 pub use handle::Handle;
 pub(crate) use handle::OpenFile;
+pub(crate) use mapper::Read;
 pub(crate) use prefetched::Prefetched;
 pub use size_notice::Growth;
 

@@ -10,9 +10,10 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 
 use super::size_notice::Growth;
-use super::{BLOCK, blocks_of, overlay};
+use super::{BLOCK, Read, blocks_of, overlay};
 use crate::inode::Shared;
 use crate::inode::tree::Tree;
+use crate::names::Consulted;
 use crate::silent::restart_if_void;
 use crate::{Error, Fs, Handle, Result, Seek};
 
@@ -20,8 +21,12 @@ impl Fs {
     /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
     pub async fn read(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
         failpoint("fs.read.begin").await;
-        restart_if_void(async || self.read_locked(&self.shared(handle.file()).await?, offset, length).await)
-            .await
+        restart_if_void(async || match self.consult_mapper(handle.file(), &Read { offset, length }).await? {
+            Consulted::Here(locked) => self.read_locked(&locked, offset, length).await,
+            Consulted::There(bytes) if bytes.len() <= length => Ok(bytes),
+            Consulted::There(_) => Err(Error::Invalid),
+        })
+        .await
     }
 
     /// [`Fs::read`], with the file's size. A cache that may change the bytes in place takes the lock exclusively. Such a
@@ -50,6 +55,8 @@ impl Fs {
             let locked = self.exclusive_contents(handle.file()).await?;
             let growth = Growth::prepare(self, &locked, locked.size()).await?;
             if growth.is_empty() || locked.size() <= announced {
+                // This node is now the file's mapper.
+                locked.guard().set_sticky(true);
                 return read(&locked).await;
             }
             announced = locked.size();
@@ -58,7 +65,7 @@ impl Fs {
         }
     }
 
-    async fn read_locked(&self, locked: &Shared, offset: u64, length: usize) -> Result<Bytes> {
+    pub(super) async fn read_locked(&self, locked: &Shared, offset: u64, length: usize) -> Result<Bytes> {
         locked.expect_regular()?;
         let end = offset.saturating_add(length as u64).min(locked.size());
         if offset >= end {
@@ -98,12 +105,18 @@ impl Fs {
         restart_if_void(async || self.seek_once(handle, seek, offset).await).await
     }
 
-    async fn seek_once(&self, handle: &Handle, seek: Seek, offset: u64) -> Result<u64> {
-        let mut locked = self.shared(handle.file()).await?;
-        if locked.buffer.borrow().is_some() {
-            drop(locked);
-            locked = self.written_back(handle.file()).await?.into();
+    /// Locks `file` for reading, with all its writes in transactions.
+    pub(super) async fn shared_without_buffer(&self, file: FileId) -> Result<Shared> {
+        let locked = self.shared(file).await?;
+        if locked.buffer.borrow().is_none() {
+            return Ok(locked);
         }
+        drop(locked);
+        Ok(self.written_back(file).await?.into())
+    }
+
+    async fn seek_once(&self, handle: &Handle, seek: Seek, offset: u64) -> Result<u64> {
+        let locked = self.shared_without_buffer(handle.file()).await?;
         locked.expect_regular()?;
         let size = locked.size();
         let (tree, mut block) = (Tree::of(self, &locked), offset / BLOCK);

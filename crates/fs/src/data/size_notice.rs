@@ -179,6 +179,7 @@ impl Fs {
     /// Hears of growth elsewhere, and answers whether the file is still open here.
     pub(crate) fn serve_extensions(&self) {
         self.serve(peers::EXTENDED, async |fs, _, (file, size): (FileId, u64)| {
+            fs.unanswered.overtake(file);
             failpoint("fs.growth.heard").await;
             if let Some(kernel) = fs.kernel_cache().filter(|_| fs.is_open(file)) {
                 kernel.extended(file, size).await;
@@ -186,6 +187,7 @@ impl Fs {
             fs.is_open(file)
         });
         self.serve(peers::SHRUNK, async |fs, _, (file, size): (FileId, u64)| {
+            fs.unanswered.overtake(file);
             failpoint("fs.shrinking.heard").await;
             if let Some(kernel) = fs.kernel_cache() {
                 kernel.shrunk(file, size).await;

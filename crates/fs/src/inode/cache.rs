@@ -10,6 +10,7 @@ use allmend_locks::{Guard, Mode};
 use futures::future::LocalBoxFuture;
 use rustc_hash::FxHashMap;
 
+use super::unanswered::Unanswered;
 use super::{Exclusive, Inode};
 use crate::space::Allocator;
 use crate::{KernelCache, Lock, Result};
@@ -22,6 +23,7 @@ pub struct InodeCache {
     pub(crate) inodes: RefCell<FxHashMap<FileId, Rc<Inode>>>,
     /// The cache above this one, which must forget a file before this one does.
     pub(crate) kernel: RefCell<Option<Rc<dyn KernelCache>>>,
+    pub(crate) unanswered: Unanswered,
 }
 
 /// What the cache needs of the names and handles that lead to its files.
@@ -41,7 +43,13 @@ pub(crate) trait Namespace {
 
 impl InodeCache {
     pub(crate) fn new(allocator: Rc<Allocator>, namespace: Weak<dyn Namespace>) -> Self {
-        Self { allocator, namespace, inodes: RefCell::default(), kernel: RefCell::default() }
+        Self {
+            allocator,
+            namespace,
+            inodes: RefCell::default(),
+            kernel: RefCell::default(),
+            unanswered: Unanswered::default(),
+        }
     }
 
     /// An owning reference, for the allocator's tasks.

@@ -68,6 +68,8 @@ pub struct Pages {
     pub pinners: Pinners,
     pub readers: Readers,
     pub pieces: Pieces,
+    /// Held while they are written back for a reader.
+    pub(super) cleaning: tokio::sync::Mutex<()>,
     /// Shared by fills. Exclusive to whoever needs some pages to be absent, and to stay so.
     turn: RwLock<()>,
     phase: Cell<Phase>,
@@ -127,7 +129,7 @@ impl Filled {
         !self.touches(&WHOLE_FILE)
     }
 
-    fn touches(&self, bytes: &Range<u64>) -> bool {
+    pub(super) fn touches(&self, bytes: &Range<u64>) -> bool {
         let (start, end) = self.bytes.get();
         start.max(bytes.start) < end.min(bytes.end)
     }

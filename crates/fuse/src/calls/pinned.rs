@@ -5,7 +5,9 @@
 //! hear of the read only after the last is pinned.
 //!
 //! But pinning makes a page dirty, so none is dropped without a write-back. If there has been one since a thread's
-//! previous read, we look where its buffer is, and write the bytes to the mapped file as its stores would have.
+//! previous read, we look where its buffer is, and write the bytes to the mapped file as its stores would have. We go
+//! only by the arguments of the call in which the thread is asleep. To fail the read instead would break programs that
+//! work on any local file system (`journal/decisions/mappers.md`).
 //!
 //! The buffer of a read by `io_uring` can only be guessed. So wherever the kernel would make such a read again, it is sent
 //! back instead, until a try has met no write-back. Nothing is ever written on such a guess: the read fails instead.

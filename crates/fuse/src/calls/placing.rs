@@ -8,7 +8,7 @@
 use std::rc::Rc;
 
 use allmend_env::{Bug, planted};
-use allmend_fs::{Caller, Error, Growth, WriteAt};
+use allmend_fs::{Caller, Error, WriteAt};
 use rustix::io::Errno;
 
 use super::handles::OpenFile;

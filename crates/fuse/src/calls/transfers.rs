@@ -37,9 +37,9 @@ impl Adapter {
         }
         failpoint("fuse.read.direct").await;
         let changes = inode.file.changes_beside_stores.get();
-        if inode.file.is_mapped() {
-            // `fuse_direct_io` has written back only the pages of its own inode, and that may be a while ago.
-            self.cache.drop_pages(&inode.file, bytes.clone(), |_| true).await;
+        // `fuse_direct_io` has written back only the pages of its own inode, and a store and a write may have come since.
+        if inode.file.is_mapped() && (changes > 0 || inode.file.has_aliases()) {
+            Box::pin(self.collect_stores_to(&inode.file, bytes.clone())).await;
         }
         let read = async || self.fs.read(&open.handle, offset, size as usize).await.map_err(errno);
         let mut data = read().await?;
@@ -53,6 +53,13 @@ impl Adapter {
             self.keep_if_pinned(inode, offset, &data, request.header.thread).await?;
         }
         Ok(Reply::Data(data))
+    }
+
+    /// Returns once the stores so far to these `bytes` have reached the file system. Their pages stay if they can.
+    async fn collect_stores_to(&self, file: &File, bytes: Range<u64>) {
+        if !self.cache.clean_pages(file, bytes.clone()).await {
+            self.cache.drop_pages(file, bytes, |_| true).await;
+        }
     }
 
     /// Reads `bytes` into the page cache, by the rules of `cache/size.rs` and `cache/truncators.rs`.
@@ -293,7 +300,7 @@ impl Adapter {
         let open = self.handle(handle)?;
         if inode.file.is_mapped() {
             // A dirty page may lie in a hole.
-            self.cache.drop_pages(&inode.file, offset..u64::MAX, |_| true).await;
+            self.collect_stores_to(&inode.file, offset..u64::MAX).await;
         }
         self.fs.seek(&open.handle, what, offset).await.map(Reply::small).map_err(errno)
     }

@@ -80,9 +80,7 @@ impl Fs {
         let at_once = self.shared_at_once(file).and_then(|locked| locked.known_permissions());
         match at_once.or_else(|| self.remembered_permissions(file)) {
             Some(permissions) => Ok(permissions),
-            None if !file.is_directory() => {
-                Box::pin(restart_if_void(async || self.shared(file).await?.permissions(self).await)).await
-            }
+            None if !file.is_directory() => Box::pin(self.permissions_of_file(file)).await,
             None => Ok(Box::pin(self.describe_directory(file)).await?.description.permissions.clone()),
         }
     }

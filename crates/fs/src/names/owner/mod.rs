@@ -45,6 +45,8 @@ impl crate::Fs {
     pub(crate) fn serve_directories(&self) {
         self.serve_question::<crate::attr::Stat>();
         self.serve_question::<crate::xattr::GetXattr>();
+        self.serve_question::<crate::xattr::ListXattrs>();
+        self.serve_question::<crate::data::Read>();
         self.serve_question::<super::lookup::Find>();
         self.serve_question::<listing::List>();
         self.serve_question::<access::Describe>();

@@ -138,7 +138,7 @@ pub enum Reach {
     There(NodeId),
 }
 
-/// Something to read from a directory, on whichever node has its lock.
+/// Something to read from a directory or a mapped file, on whichever node has its lock.
 pub(crate) trait Question: Serialize {
     const CHANNEL: Channel;
     type Answer: Serialize + DeserializeOwned;
@@ -150,6 +150,11 @@ pub(crate) trait Question: Serialize {
     /// a fallback among them is nothing to it.
     async fn is_in_doubt(&self, _: &Fs, dir: &Shared) -> Result<bool> {
         Ok(dir.has_prepared_link())
+    }
+
+    /// The bytes of a mapped file to which a store would change the answer.
+    fn shows_stores_to(&self) -> std::ops::Range<u64> {
+        0..0
     }
 
     /// The last transaction that can have changed the answer.
@@ -266,7 +271,7 @@ impl Fs {
             return Ok(Consulted::Here(locked));
         }
         if !file.is_directory() {
-            return self.shared(file).await.map(Consulted::Here);
+            return self.consult_mapper(file, question).await;
         }
         Box::pin(self.consult_slowly(provisional, file, question)).await
     }
@@ -319,7 +324,7 @@ impl Fs {
     }
 
     /// Puts `question` to `owner`. `None` if that is the owner of `dir` no longer.
-    pub(super) async fn ask_owner<Q: Question>(
+    pub(crate) async fn ask_owner<Q: Question>(
         &self,
         owner: NodeId,
         dir: FileId,
@@ -376,6 +381,9 @@ impl Fs {
 
     /// `None` unless this node owns `dir`, and after an error: the asker then takes the lock, and meets the error for itself.
     async fn answer_as_owner<Q: Question>(&self, dir: FileId, question: &Q) -> Option<Q::Answer> {
+        if !dir.is_directory() {
+            return Box::pin(self.answer_as_mapper(dir, question)).await;
+        }
         let guard = self.as_owner(dir, Mode::Shared).await?;
         self.counters.questions_answered.update(|count| count + 1);
         let answer = self.provisionally(async |provisional| {

@@ -1,0 +1,148 @@
+//! What may happen to a mapped file while a read has its pages pinned, and its node knows nothing of that.
+//!
+//! The read comes from a third node's mount, which is another file system to the kernel and to the node with the mapping.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use allmend_env::known_bug;
+
+use super::foreign::hold;
+use super::rig::{PAGE, read_write};
+use crate::common::{Farm, Mapping};
+
+/// One page that node 0 has mapped and stored to, and that node 1 has open.
+struct Scene {
+    mapping: Mapping,
+    here: File,
+    there: File,
+    farm: Farm,
+}
+
+impl Scene {
+    const STORED_AT: usize = 1000;
+
+    fn new() -> Self {
+        let farm = Farm::new(3);
+        fs::write(farm.path(2, "source"), "pixels").unwrap();
+        fs::write(farm.path(0, "target"), [0; PAGE]).unwrap();
+        let (here, there) =
+            (read_write(&farm.path(0, "target")), File::open(farm.path(1, "target")).unwrap());
+        let mapping = Mapping::new(&here, PAGE, true);
+        mapping.set(Self::STORED_AT, 1);
+        Self { mapping, here, there, farm }
+    }
+
+    fn finish(self) {
+        drop((self.mapping, self.here, self.there));
+        self.farm.finish();
+    }
+}
+
+fn stored_byte(file: &File) -> u8 {
+    let mut byte = [0];
+    file.read_exact_at(&mut byte, Scene::STORED_AT as u64).unwrap();
+    byte[0]
+}
+
+fn expect_kept(meanwhile: impl FnOnce(&Scene)) {
+    let scene = Scene::new();
+    let (source, address) = (File::open(scene.farm.path(2, "source")).unwrap(), scene.mapping.address());
+    // SAFETY: the start of the mapping, which nothing else uses.
+    #[allow(unsafe_code)]
+    let buffer = unsafe { std::slice::from_raw_parts_mut(address as usize as *mut u8, 6) };
+    hold(
+        &scene.farm.node(2),
+        "fuse.read.direct",
+        || source.read_exact_at(buffer, 0).unwrap(),
+        || meanwhile(&scene),
+    );
+    scene.mapping.sync();
+    assert!(fs::read(scene.farm.path(1, "target")).unwrap().starts_with(b"pixels"), "the read was lost");
+    drop(source);
+    scene.finish();
+}
+
+#[test]
+fn a_pinned_page_stays_while_another_node_reads_it() {
+    expect_kept(|scene| assert_eq!(stored_byte(&scene.there), 1));
+}
+
+#[test]
+fn a_pinned_page_stays_while_another_node_looks_at_its_files_attributes() {
+    expect_kept(|scene| {
+        let before = scene.there.metadata().unwrap().modified().unwrap();
+        scene.mapping.set(Scene::STORED_AT, 2);
+        assert!(fs::metadata(scene.farm.path(1, "target")).unwrap().modified().unwrap() > before);
+        scene.farm.shell("ls -l 1");
+    });
+}
+
+#[test]
+fn a_pinned_page_stays_while_its_own_node_reads_it() {
+    expect_kept(|scene| {
+        assert_eq!(stored_byte(&scene.here), 1);
+        scene.here.write_all_at(b"far", 8 * PAGE as u64).unwrap();
+        assert_eq!(stored_byte(&scene.here), 1);
+    });
+}
+
+#[test]
+fn a_pinned_page_stays_while_another_node_opens_its_file() {
+    known_bug("read-into-a-mapping-was-lost", "the read was lost", || {
+        expect_kept(|scene| drop(File::open(scene.farm.path(1, "target")).unwrap()));
+    });
+}
+
+/// The kernel drops the page before it sends the request (`fuse_direct_io`).
+#[test]
+fn a_pinned_page_stays_while_other_bytes_of_it_are_written() {
+    known_bug("read-into-a-mapping-was-lost", "the read was lost", || {
+        expect_kept(|scene| scene.here.write_all_at(b"near", 2000).unwrap());
+    });
+}
+
+/// The kernel drops every page, and sends no request (`fuse_file_mmap`).
+#[test]
+fn a_pinned_page_stays_while_its_file_is_mapped_once_more() {
+    known_bug("read-into-a-mapping-was-lost", "the read was lost", || {
+        expect_kept(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
+    });
+}
+
+#[test]
+fn a_store_that_another_node_has_read_survives_its_node() {
+    let scene = Scene::new();
+    assert_eq!(stored_byte(&scene.there), 1);
+    assert!(scene.mapping.is_cached(0), "the read took the page away");
+    scene.farm.node(0).kill();
+    assert_eq!(stored_byte(&scene.there), 1);
+    scene.finish();
+}
+
+#[test]
+fn a_read_is_answered_though_the_node_with_the_mapping_dies_over_it() {
+    let scene = Scene::new();
+    scene.mapping.sync();
+    scene.farm.node(0).set_failpoints("fs.mapper.before_answer hold");
+    std::thread::scope(|scope| {
+        scope.spawn(|| assert_eq!(stored_byte(&scene.there), 1));
+        scene.farm.node(0).wait_for_failpoint("fs.mapper.before_answer");
+        scene.farm.node(0).kill();
+    });
+    scene.finish();
+}
+
+/// An answer with the old size would have this node's kernel raise its own again, and appends go by that.
+#[test]
+fn an_answer_that_a_truncate_has_overtaken_is_not_used() {
+    let scene = Scene::new();
+    scene.farm.node(1).set_failpoints("fs.shrinking.heard sleep:1");
+    let cut = || {
+        scene.here.set_len(2000).unwrap();
+        scene.farm.node(1).wait_for_failpoint("fs.shrinking.heard");
+    };
+    let size = || rustix::fs::fstat(&scene.there).unwrap().st_size;
+    assert_eq!(hold(&scene.farm.node(0), "fs.mapper.before_answer", size, cut), 2000);
+    scene.finish();
+}
