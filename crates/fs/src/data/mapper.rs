@@ -5,7 +5,7 @@
 //! they do to a directory's owner. It has the dirty pages written back, which leaves them in place, and answers with
 //! what is durable.
 //!
-//! A mapper may always decline, and one that has died says nothing. The asker then takes the lock.
+//! A mapper may always decline, and one that has died or is held up says nothing. The asker then takes the lock.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -26,6 +26,9 @@ const TRIES_MAX: u32 = 8;
 
 /// After waiting this long for a mapper, a node checks that it has the lock still.
 const PATIENCE: Duration = Duration::from_millis(100);
+
+/// After this long it takes the lock, so that it waits where `allmend status` shows it, and for no more than a recall would.
+const ANSWER_MAX: Duration = Duration::from_secs(5);
 
 /// The most that a mapper reads for one question.
 const READ_BYTES_MAX: usize = 16 << 20;
@@ -79,6 +82,7 @@ impl Fs {
                 () = self.proves_older(mapper, Protocols::MAPPERS) => None,
                 answer = self.ask_owner(mapper, file, question) => answer,
                 outcome = self.outlast_mapper(file, mapper) => outcome.map(|()| None)?,
+                () = sleep(ANSWER_MAX) => None,
             };
             match answer {
                 Some(answer) if !is_overtaken.get() => return Ok(Consulted::There(answer)),
