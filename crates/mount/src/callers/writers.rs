@@ -10,10 +10,10 @@ use allmend_fuse::{Place, Write, WriteCall};
 use crate::callers::dialects::FOREIGN;
 use crate::callers::procfs::{is_ring_worker, read};
 use crate::callers::submissions::{Operation, Submission, Submissions};
-use crate::threads::spawn_blocking;
 use crate::callers::syscall::{
     Descriptors, Memory, is_worker, registers, registers_of_waiter, stack, submissions,
 };
+use crate::threads::spawn_blocking;
 
 /// See [`Kernel::write_call`](allmend_fuse::Kernel::write_call).
 pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
