@@ -61,6 +61,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [kernel-boundary](decisions/kernel-boundary.md): the node checks rights, each name has its own inode, and nobody looks at a caller's system call.
 - [what-fuse-forces-on-names](decisions/what-fuse-forces-on-names.md): which faults of names no server can mend, by the kernel's source.
 - [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
+- [mappers](decisions/mappers.md): reads of a file that is mapped for writing go to its node, so that pinned pages stay.
+- [appends-in-pieces](decisions/appends-in-pieces.md): every request writes its own bytes, and a cut append waits or ends short.
 - [kernel-caches](decisions/kernel-caches.md), [kernel-races](decisions/kernel-races.md): the first boundary, which those replaced, and what it taught.
 - [killed-callers](decisions/killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
 - [fuse-codec](decisions/fuse-codec.md): why no FUSE library would do.
@@ -96,10 +98,8 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 
 ### Open
 
-- [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)
 - [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
 - [The `fsync` of a directory says `EIO` for another file's lost write](bugs/a-directorys-fsync-reports-another-files-loss.md)
-- [A write at the end of a short append of many segments is dropped](bugs/an-append-after-a-short-one-is-dropped.md)
 - [Stores to a mapping died with their node after their lock had been given up](bugs/stores-died-after-their-lock-was-given-up.md)
 - [A full thin disk that cannot flush stops recovery](bugs/a-full-disk-that-cannot-flush-stops-recovery.md)
 - [A hung controller held up calls that had nothing to do with it](bugs/a-hung-controller-held-up-bystanders.md)
@@ -167,6 +167,8 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 
 ### Fixed
 
+- [A write at the end of a short append of many segments is dropped](bugs/an-append-after-a-short-one-is-dropped.md)
+- [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)
 - [A 32-bit program's call was taken for another, and its read or append was lost](bugs/a-32-bit-call-was-taken-for-another.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bugs/a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bugs/a-burst-outruns-the-reserve.md)

@@ -1,6 +1,6 @@
 # A part of an `RWF_APPEND` whose buffer changes is written twice
 
-**Open.**
+**Fixed.**
 
 ## How it showed
 
@@ -17,6 +17,10 @@ Another tester showed that it wrote an `O_APPEND` call twice if all its buffer w
 
 The fix that brought this bug stays. The bug that it mended lost synced data, and needed no buffer that changes.
 
+## Fix
+
+[Nothing is written ahead any more](../decisions/appends-in-pieces.md), so no request is only answered.
+
 ## Test
 
-[later_pieces.py](../../tests/known-bugs/bytes/later_pieces.py) with `twice` is expected to fail.
+`exactness::appends::an_append_by_flag_whose_buffer_changes_meanwhile_is_written_once`.

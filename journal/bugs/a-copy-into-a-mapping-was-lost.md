@@ -1,6 +1,6 @@
 # `process_vm_writev` into a shared mapping is lost
 
-**Open.** A fix was undone, since it let any reader of a file stall other nodes and fail their `fsync`.
+**Open,** but [no longer for a `read` or a `stat` of the file](../decisions/mappers.md). A fix was undone, since it let any reader of a file stall other nodes and fail their `fsync`.
 
 ## How it showed
 
@@ -31,4 +31,4 @@ node's write could land on top of what the program has stored since. That was no
 
 ## Test
 
-In `exactness::copies`, the three tests that ask for a copy to be kept are expected to fail. `a_reader_who_is_stopped_after_a_copy_fails_nobodys_sync` guards against the first of the bugs above.
+In `exactness::copies`, `a_copy_into_a_mapping_is_kept_though_another_node_opens_the_file_meanwhile` is expected to fail. `a_reader_who_is_stopped_after_a_copy_fails_nobodys_sync` guards against the first of the bugs above.

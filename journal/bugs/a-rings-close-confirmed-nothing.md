@@ -1,6 +1,6 @@
 # The close of a direct descriptor of io_uring confirmed nothing
 
-Open while the program has an ordinary descriptor too, and for `O_DIRECT` by a caller that the node may not trace.
+Open for `O_DIRECT` by a caller that the node may not trace.
 
 ## How it showed
 
@@ -10,7 +10,7 @@ Found by an independent tester of what programs see. A job opened a file into it
 
 A close waits for the node only by `FLUSH`. The kernel closes a direct descriptor by `fput` alone, which sends a `RELEASE` and does not wait for it.
 
-## Fix
+## The first fix
 
 The close cannot be made to wait, so each `write` and `fallocate` through a direct descriptor is confirmed before it returns, as under `O_DSYNC` (`is_closed_unheard` in `calls/handles.rs`).
 
@@ -28,12 +28,26 @@ So what a worker makes or truncates is committed before the reply (`confirm_for_
 With `O_DIRECT` the program's own thread makes the write, and unless it may be traced nothing tells that from a plain `write`.
 open by anybody for a look in `/proc`. That was not built. Nor can the node confirm every write of a caller that it may not trace, since on such a node those are all the writes.
 
+## The second fix
+
+That a program has an ordinary descriptor says nothing of which one it closes before the crash. Nor does the first write say anything of the second: a file can be registered in between.
+So the search for descriptors has gone, and so has the memory of its result (`calls/rings.rs`). Each write by a ring is confirmed, unless its own entry is seen to name an ordinary descriptor,
+no ring of the program is hidden, and no entry writes to a registered file. The look can still be misled if the write's entry has been reused, and another in a busy ring has its file, offset and length.
+
+To confirm every write by a ring would need no entries at all. It was not chosen, since a commit for each write would fall on all programs that use io_uring and register nothing.
+
 ## Test
 
-`exactness::rings::what_is_written_through_a_direct_descriptor_survives_its_node_after_close`, and the six tests after it. For the rest, `a_write_survives_the_close_of_a_registered_descriptor_while_the_ordinary_one_stays_open`.
+`exactness::rings::what_is_written_through_a_direct_descriptor_survives_its_node_after_close`, and the tests after it. For the rest, `a_direct_write_through_a_direct_descriptor_survives_a_node_that_cannot_trace_its_caller`.
 
 ## Cost
 
-The first write through each descriptor costs a look in `/proc`. Each write through a direct descriptor costs a commit.
-So does each write by a ring through a descriptor whose mount its program cannot see, as after a `chroot` or from another mount namespace.
-So does each file that a ring makes or truncates, and each write by a worker that the node may not trace. Every create and truncate reads its caller's name.
+Each write through a direct descriptor costs a commit. So does each file that a ring makes, truncates or allocates to, and each write whose entry is not to be seen, as none is before Linux 6.10.
+
+Without `O_DIRECT`, a worker's name is all that needs reading. With it, any write may be a ring's, so each costs a look. Medians for 4 KiB, in a debug build on a busy machine, in two runs:
+
+| | Before | After |
+|---|--:|--:|
+| The first write through a descriptor | 69, 74 µs | 17, 20 µs |
+| A later one | 19, 19 µs | 19, 19 µs |
+| A later one with `O_DIRECT` | 19, 19 µs | 71, 61 µs |

@@ -1,6 +1,6 @@
 # A write at the end of a short append of many segments is dropped
 
-**Open.**
+**Fixed.**
 
 ## How it showed
 
@@ -15,6 +15,10 @@ From reading: this is what [an earlier fix](a-write-was-taken-for-the-rest-of-a-
 [A second look at the caller](a-changed-append-by-flag-is-written-twice.md#what-was-tried), which did more harm than this bug. With or without it, a retry of the very same bytes is dropped after a truncate or another node's overwrite.
 To write nothing ahead would end all of these, but [lets other nodes tear such appends](scattered-write-is-torn.md) in plain use.
 
+## Fix
+
+[Nothing is written ahead any more](../decisions/appends-in-pieces.md), so no request is only answered.
+
 ## Test
 
-[later_pieces.py](../../tests/known-bugs/bytes/later_pieces.py) with `dropped` is expected to fail.
+`exactness::appends::an_append_that_goes_where_a_short_one_ended_is_written`.

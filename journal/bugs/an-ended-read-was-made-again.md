@@ -1,6 +1,6 @@
 # A read that had long ended was made again, over synced stores
 
-Open for a read that a worker makes, if a ring that has other work under way holds the old entry.
+**Fixed.**
 
 ## How it showed
 
@@ -19,6 +19,11 @@ A ring that has completed as much as was submitted is not believed while another
 In a busy ring nothing marks an entry as ended: its completion carries only a number of the program's choosing, and is overwritten in turn. It still takes a second ring, or entries that are not used in order,
 for the old entry to outlast the new. To trust no entry would fail or lose every read by io_uring into a mapping that another node uses.
 
+## The second fix
+
+Nothing is written on the word of an entry any more. If one that could be this read goes to a mapping, the read is sent back where a worker will repeat it (`IOSQE_ASYNC`),
+and otherwise fails if the node has dropped pages. The fear above was too large: since Linux 6.10 a worker makes few reads without that flag.
+
 ## Test
 
-`exactness::mappings::a_read_that_has_ended_is_not_made_again_into_its_mapping`. For the rest, `…_though_its_ring_is_busy` there.
+`exactness::mappings::a_read_that_has_ended_is_not_made_again_into_its_mapping`, and `…_though_its_ring_is_busy` there.

@@ -53,7 +53,14 @@ A node cannot tell that cut from a stall: in both it hears nothing, and to be th
 If the others waited longer, a longer stall would lose the read, and every recovery would pay for it. The node could fail the next `msync` instead, but it cannot know whether a page was pinned.
 Every stall of half a second would then fail each program that stores to a mapping. Neither has been built.
 
+### Fewer drops, and two that are the kernel's own
+
+[A `read` or a `stat` no longer drops pages](../decisions/mappers.md), on any node. Another node's `open` still does. So do two things on the same machine, before any request:
+a `write` to other bytes of the page (`fuse_direct_io`), and any further `mmap` of the file, even a private one (`fuse_file_mmap`).
+
 ## Test
+
+`exactness::pins` has what keeps a pinned page, and an expected failure for each of those three.
 
 `exactness::mappings::a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_file`, and `an_asynchronous_read_into_a_mapping_is_kept…` there. For the rest, `tests/known-bugs/bytes/read_into_mapping.c`, and `read_during_a_stall.py` beside it.
 

@@ -1,6 +1,6 @@
 # A small `writev` of many segments was not atomic
 
-Fixed for `O_APPEND`. Open for a write at an offset, for the first `RWF_APPEND` that meets another node, for asynchronous writes, and for callers that the node may not trace.
+Fixed for `O_APPEND`, and for every write under the packages' kernel setting. Without that, open for a write at an offset, for the first `RWF_APPEND` that meets another node, for asynchronous writes, and for callers that the node may not trace.
 
 ## How it showed
 
@@ -11,6 +11,8 @@ Two nodes appended records of 600 segments of 10 bytes with `O_APPEND`. Most had
 `fuse_direct_io` puts at most 256 pages in a request, and counts each segment as a page. Another node's write can come between two requests.
 
 ## Fix
+
+[The lock stays for the rest of the call, or that ends short](../decisions/appends-in-pieces.md). What follows is the first fix, which that replaced.
 
 A request does not say that more will follow, so the node looks at the call behind every append of 256 bytes or more. If that has more, and 1 MiB at most, the node
 takes the rest from the caller's memory and writes it all at once. The later requests are only answered (`calls/pieces.rs`). It does the same for a write at the end through a

@@ -1,0 +1,52 @@
+# An append that comes in several requests waits, or ends short
+
+## The problem
+
+`fuse_direct_io` cuts a write after 256 pages, and a segment of a `writev` counts as one. [Other nodes' appends landed between the pieces](../bugs/scattered-write-is-torn.md).
+The first fix read the rest of the call from the caller's memory, wrote it with the first request, and only answered the later ones. That
+[wrote bytes twice](../bugs/a-changed-append-by-flag-is-written-twice.md) and [dropped synced ones](../bugs/an-append-after-a-short-one-is-dropped.md),
+since nothing tells a later piece from a new call for certain. Each patch of the guess moved the damage elsewhere.
+
+The rule now: **every request writes its own bytes, or fails.** The look at the caller gives a length and nothing else.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Write ahead from the caller's memory | The two bugs above. |
+| Keep the lock for up to 3 s, then go on | Built as a trial. After a longer gap it tears the record and reports it whole. |
+| Keep the lock without limit | Not built. The next piece can wait for a page for ever, even for one of a file that waits for this lock. |
+| Reserve the whole length with the first piece | Not built. Readers would see zeros that nobody wrote, and a crash or a bad address would leave them for good. |
+| Gather the pieces in the node, and write at the last | Not built. A call that ends early has then been told of bytes that are not in the file, so the lock must be kept all the same. |
+| **Keep the lock for up to 3 s, and write a later piece only directly behind the one before** | Chosen. Otherwise the piece fails, and the kernel returns the count of the earlier ones. |
+| **Have the kernel cut nothing** | Chosen too, from Linux 6.13: `fs.fuse.max_pages_limit=2304`, which is 256 pages and two for each of 1,024 segments. |
+
+A reader that takes the lock in the gap shortens nothing, since the file still ends in the same place. A new call that is taken for a later piece
+is written where it would have gone anyway, or gets `EINTR` with nothing written.
+
+The trial also missed that two hard links on one node have two inodes, which the kernel does not keep apart. A write through another inode now waits as a recall does.
+
+## The test that had to change
+
+`an_append_of_many_segments_is_not_torn_by_another_nodes` holds the second of three requests until another node's append has been closed. It demanded all 600 bytes before that append.
+By then the kernel has sent 512, so only the caller's memory or made-up bytes can meet that. The scene is as it was, and the test now demands a count of 256 and exactly those bytes.
+`appends_of_many_segments_that_race_are_each_written_whole` demands full counts where nothing is held.
+
+## What it costs
+
+Two nodes each appended 600 segments of 10 bytes in a loop. A debug build on four cores of a busy machine, in two runs:
+
+| | Appends a second on each node | Short calls |
+|---|--:|--:|
+| Writing ahead | 157, 84 | 0 |
+| Keeping the lock | 41, 48 | 0 of 4,000 |
+
+A crash between two pieces can now leave the first without the rest.
+
+## The kernel's setting
+
+The node reads the limit when it mounts, and asks for as many pages as it allows. With 2,304 it no longer looks at the caller of each append of 256 bytes or more.
+More pages would also allow reads of 9 MiB, so the mount has `max_read`. That shows in `/proc/mounts`, and `mount -o remount` passed it back to a helper that refused it, until a test said so.
+
+The setting exists only once the module is loaded, so the packages load that at boot. **No node has run under a raised limit:** the only kernel at hand that has the setting is shared.
+A toy server did, under emulation, and a unit test applies the rule of `fuse_get_user_pages` to the packages' value and the worst buffer.
