@@ -22,7 +22,8 @@ const SWITCHES: [(&str, MountFlags, bool); 7] = [
 ];
 
 /// What `mount` passes back from the kernel's table, and cannot change.
-const FIXED: [&str; 7] = ["blksize", "remount", "user_id", "group_id", "allow_other", "default_permissions"];
+const FIXED: [&str; 7] =
+    ["blksize", "max_read", "remount", "user_id", "group_id", "allow_other", "default_permissions"];
 
 /// The flags that the Allmend mount at `dir` keeps unless an option changes them.
 pub fn flags_at(dir: &Path) -> Result<MountFlags> {

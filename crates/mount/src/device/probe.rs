@@ -107,8 +107,7 @@ fn serve(device: &OwnedFd) -> io::Result<Kind> {
         };
         let reply = match request.opcode() {
             Some(Opcode::Init) => {
-                let (mut answer, features, minor) =
-                    agree(&mut request, false, 1)?;
+                let (mut answer, features, minor) = agree(&mut request, false, 1)?;
                 if minor >= MINOR_SYNCING_BLOCK_MOUNTS && features & abi::feature::HAS_SYNCFS == 0 {
                     kind = Kind::Block;
                 }
