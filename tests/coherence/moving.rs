@@ -410,6 +410,20 @@ fn a_directory_that_has_left_the_mounted_subtree_leads_to_no_parent_until_it_is_
 }
 
 #[test]
+fn a_subdirectory_has_no_path_outside_the_mounted_subtree_and_has_it_again_inside() {
+    let farm = Farm::new(1);
+    farm.shell("cd 0; mkdir -p show/dir/below show/other");
+    farm.spawn(1, |command| _ = command.args(["--subdir", "/show"])).wait_until_mounted();
+    let below = enter(&farm, "dir/below");
+    rename(&farm, "show/dir", "dir");
+    wait_until("its path to go", || path_of(&below) == farm.path(1, "dir/below (deleted)"));
+    rename(&farm, "dir", "show/other/dir");
+    wait_until("its path to come back", || path_of(&below) == farm.path(1, "other/dir/below"));
+    drop(below);
+    farm.finish();
+}
+
+#[test]
 fn a_job_works_on_in_a_directory_that_its_node_has_yet_to_follow() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/dir new");

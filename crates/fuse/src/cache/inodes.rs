@@ -55,6 +55,8 @@ pub struct Inode {
     pub finders: Receipts,
     /// How many of those there have been.
     pub times_found: Cell<u64>,
+    /// The directories below it that are hidden because it could not be followed.
+    pub hidden_below: RefCell<BTreeSet<u64>>,
     /// The replies that have named it, less those that the kernel has forgotten.
     lookups: Cell<u64>,
 }
@@ -219,6 +221,7 @@ impl Inodes {
             displaced: RefCell::default(),
             finders: Receipts::default(),
             times_found: Cell::default(),
+            hidden_below: RefCell::default(),
             lookups: Cell::new(1),
         });
         inode.file.inodes.borrow_mut().insert(inode.id.0, Rc::downgrade(&inode));

@@ -246,7 +246,11 @@ impl Adapter {
             };
             self.following.gaps.end(inode.id);
             if end == Walk::Impossible && self.is_misplaced(&inode, round.guess).await {
-                self.hide(&inode).await;
+                let hidden = self.hide(&inode).await;
+                let below = hidden.iter().map(|(it, _)| it.id.0).filter(|id| *id != inode.id.0);
+                inode.hidden_below.borrow_mut().extend(below);
+            } else if end == Walk::Arrived {
+                self.uncover_below(&inode);
             }
             round.waiting.into_iter().for_each(|tell| _ = tell.send(end == Walk::Arrived));
             if !self.following.end_round(&inode) {

@@ -16,6 +16,7 @@ use super::following::Cause;
 use super::moves::can_move;
 use crate::cache::count;
 use crate::cache::inodes::{Inode, Name};
+use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
 
 /// A notification that takes longer is probably waiting for its directory's lock.
@@ -32,7 +33,9 @@ impl Adapter {
             while let Some(dir) = next.pop().filter(|_| inode.name() == before || inode.name().is_none()) {
                 pace.step().await;
                 dropped.extend(self.drop_dentry(&dir).await);
-                next.extend(self.cache.inodes.borrow().directories_in(dir.id));
+                // Names that the node has learnt at different moments can form a circle.
+                let inside = self.cache.inodes.borrow().directories_in(dir.id);
+                next.extend(inside.into_iter().filter(|it| it.id != inode.id));
             }
             dropped
         };
@@ -46,6 +49,14 @@ impl Adapter {
         };
         let (top, below) = futures::join!(top, below);
         top.into_iter().chain(below).collect()
+    }
+
+    /// Starts to put back what was hidden below `inode` when that could not be followed.
+    pub(super) fn uncover_below(&self, inode: &Inode) {
+        for below in inode.hidden_below.take().into_iter().filter_map(|id| self.inode(NodeId(id)).ok()) {
+            drop(self.follow(&below, Cause::Dropped));
+            self.following.note_drop(&below, inode.file.id);
+        }
     }
 
     async fn drop_dentry(&self, inode: &Rc<Inode>) -> Option<(Rc<Inode>, Name)> {
