@@ -160,11 +160,12 @@ fn no_old_path_shows_in_or_below_a_moved_directory_whose_old_parent_stays_locked
 }
 
 /// Sixteen jobs on node 1 repeat a `step` without a pause. Its kernel must follow each of five moves all the same.
-fn expect_moves_beside(step: impl Fn(&Farm, usize) + Sync) {
+fn expect_moves_beside(failpoints: &str, step: impl Fn(&Farm, usize) + Sync) {
     const JOBS: usize = 16;
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/{0..4}/below new here there; touch here/{0..15}");
     let dirs = [0, 1, 2, 3, 4].map(|dir| enter(&farm, &format!("old/{dir}/below")));
+    farm.node(1).set_failpoints(failpoints);
     let (steps, is_over) = (AtomicUsize::new(0), AtomicBool::new(false));
     let seen = thread::scope(|scope| {
         scope.spawn(|| {
@@ -192,7 +193,7 @@ fn expect_moves_beside(step: impl Fn(&Farm, usize) + Sync) {
 #[test]
 fn a_directory_is_followed_while_jobs_keep_either_parent_busy() {
     for parent in ["old", "new"] {
-        expect_moves_beside(|farm, job| {
+        expect_moves_beside("", |farm, job| {
             let path = farm.path(1, format!("{parent}/frame{job}"));
             File::create(&path).and_then(|_| fs::remove_file(&path)).unwrap();
         });
@@ -201,12 +202,13 @@ fn a_directory_is_followed_while_jobs_keep_either_parent_busy() {
 
 #[test]
 fn a_directory_is_followed_while_jobs_keep_its_old_parent_locked_and_change_nothing() {
-    expect_moves_beside(|farm, _| _ = fs::create_dir(farm.path(1, "old/lock")));
+    expect_moves_beside("", |farm, _| _ = fs::create_dir(farm.path(1, "old/lock")));
 }
 
 #[test]
 fn a_directory_is_followed_while_jobs_keep_renaming_between_other_directories() {
-    expect_moves_beside(|farm, job| {
+    // The lock is free for an instant between two renames, so they must be as slow as in a directory that has an owner.
+    expect_moves_beside("fuse.rename.begin sleep:5", |farm, job| {
         let [here, there] = ["here", "there"].map(|dir| farm.path(1, format!("{dir}/{job}")));
         fs::rename(&here, &there).and_then(|()| fs::rename(there, here)).unwrap();
     });

@@ -1,7 +1,7 @@
 //! Making a gap in the calls that keep a dentry from being moved.
 //!
-//! `__d_unalias` only tries the lock of the old parent and the mount's lock for renames, and a try fails while anybody
-//! holds the lock or waits for it (`__down_read_trylock`). A few busy jobs leave it no moment at which to succeed.
+//! `__d_unalias` only tries the mount's lock for renames and the lock of the old parent. The second try fails even while
+//! somebody merely waits for that lock (`__down_read_trylock`). A few busy jobs leave it no moment at which to succeed.
 //!
 //! But a call checks its right to search a directory before it queues for either lock (`may_lookup`), and sends a `GETATTR`
 //! for that. While a move is thwarted those are answered late, so the queue runs empty and the node's walk gets through.
