@@ -226,7 +226,7 @@ impl Cache {
             state.rights.are_behind.set(false);
             inode.size.forget_others(new.size);
             inode.size.may_become(new.size);
-            return (new, self.grant(state, valid_until, thread));
+            return (new, self.grant(inode, valid_until, thread));
         }
         let must_be_stored = state.rights.are_behind.get();
         if would_resize() || !must_be_stored && state.timeout_may_be_running() {
@@ -353,7 +353,7 @@ impl Cache {
     /// The kernel expects only some of what a call on this node does to them, only in the inode that the call
     /// went through, and only once the caller runs again. By then another node may have seen the change.
     pub async fn expire_attributes(&self, file: &File) {
-        if !file.any_inode(|inode| inode.attributes.needs_expiry()) {
+        if !file.needs_expiry() {
             return;
         }
         let (ask_thread, pace) = (now() + WAIT_MAX, Pace::default());
@@ -388,12 +388,14 @@ impl Cache {
         is_expired
     }
 
-    pub(super) fn grant(&self, state: &Attributes, valid_until: Instant, thread: u32) -> Timeout {
+    pub(super) fn grant(&self, inode: &Inode, valid_until: Instant, thread: u32) -> Timeout {
+        let state = &inode.attributes;
         if state.is_placeholder || !(state.no_timeout_until.get()..valid_until).contains(&now()) {
             return Timeout::NONE;
         }
         state.needs_expiry.set(true);
         state.granted_to.set(thread);
+        inode.file.may_have_timeout.set(true);
         state.timeout_end.set(now() + TIMEOUT + ROUNDING_MAX);
         Timeout { length: TIMEOUT, deadline: valid_until }
     }

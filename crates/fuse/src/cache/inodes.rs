@@ -73,6 +73,8 @@ pub struct File {
     /// How many changes of its bytes or size have begun while it may have had dirty pages.
     pub changes_beside_stores: Cell<u64>,
     pub(super) pages: OnceCell<Box<Pages>>,
+    /// False if none of its inodes has a timeout to expire.
+    pub(super) may_have_timeout: Cell<bool>,
     /// Of a directory, what makes its movers wait for this node.
     pub presence: OnceCell<Option<Rc<Presence>>>,
 }
@@ -107,6 +109,12 @@ impl File {
 
     pub fn any_inode(&self, condition: impl Fn(&Inode) -> bool) -> bool {
         self.inodes.borrow().values().filter_map(Weak::upgrade).any(|inode| condition(&inode))
+    }
+
+    /// Whether any of its inodes has a timeout to expire. A file that gets thousands of links is not searched for each.
+    pub(super) fn needs_expiry(&self) -> bool {
+        self.may_have_timeout.update(|may| may && self.any_inode(|inode| inode.attributes.needs_expiry()));
+        self.may_have_timeout.get()
     }
 
     /// Notes that a call is about to change its bytes or its size.
@@ -201,8 +209,18 @@ impl Inodes {
     /// Makes an inode for a reply, which is counted. It has no name yet.
     pub fn add(&mut self, id: FileId, attributes: Attributes) -> Rc<Inode> {
         let new_file = || {
-            let (inodes, receipts, resizing, changes_beside_stores, pages, presence) = Default::default();
-            Rc::new(File { id, inodes, receipts, resizing, changes_beside_stores, pages, presence })
+            let (inodes, receipts, resizing, changes_beside_stores, pages, may_have_timeout, presence) =
+                Default::default();
+            Rc::new(File {
+                id,
+                inodes,
+                receipts,
+                resizing,
+                changes_beside_stores,
+                pages,
+                may_have_timeout,
+                presence,
+            })
         };
         self.last_id += 1;
         let inode = Rc::new(Inode {
