@@ -41,6 +41,7 @@ the lookup would stop jobs that never ask for their path. It takes one call that
 ## Test
 
 In `tests/coherence/moving.rs`, the three that begin `a_directory_is_followed_while_jobs`, and `no_old_path_shows_in_or_below_a_moved_directory_whose_old_parent_stays_locked`.
+The one with renames between other directories passes without the gaps too, since a try can take a mutex between two holders. What the gaps gain there was not measured.
 
 ## Cost
 
