@@ -23,3 +23,9 @@ A FIFO or a working directory that another node removes sends no request, and is
 ## Cost
 
 A removed directory that is open counts among its remover's deleted files that are still open. To close a directory whose lock has left meanwhile costs a message.
+
+## A remover that left at once
+
+In seed 92008609 of `--syscalls`, `fstat` of an open directory said `ESTALE`, where an old answer would earlier have hidden the loss. The node looks every 0.2 s whether such a directory has been removed,
+and another node had left within 0.3 s of its last being seen. Presumably that had freed it on its way out. Until that look the opener now pins the directory's access lock, as the asker of a forwarded call does. That costs no message.
+The test is `an_open_directory_that_has_an_owner_stays_though_that_removes_it_and_leaves_at_once`.

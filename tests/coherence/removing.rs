@@ -246,6 +246,30 @@ fn a_removed_directory_stays_while_it_is_open_or_its_remover_s_kernel_uses_it() 
 }
 
 #[test]
+fn an_open_directory_that_has_an_owner_stays_though_that_removes_it_and_leaves_at_once() {
+    let farm = Farm::new(3);
+    farm.shell("mkdir 0/dir");
+    sys::setxattr(farm.path(0, "dir"), "user.old", b"pixels", sys::XattrFlags::empty()).unwrap();
+    let change = |node| {
+        let path = farm.path(node, "dir/busy");
+        fs::create_dir(&path).and_then(|()| fs::remove_dir(&path)).unwrap();
+    };
+    let owner = crate::common::wait_for("an owner", || {
+        [0, 1].into_iter().for_each(change);
+        [0, 1].into_iter().find(|node| farm.node(*node).counter("/fs/changes_served") > 0)
+    });
+    farm.node(2).set_failpoints("fuse.keep.before_look hold");
+    change(owner);
+    let dir = File::open(farm.path(2, "dir")).unwrap();
+    fs::remove_dir(farm.path(owner, "dir")).unwrap();
+    farm.node(owner).unmount();
+    farm.node(2).set_failpoints("");
+    expect_usable(&dir);
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
 fn an_open_fifo_can_be_changed_after_another_node_has_removed_it() {
     known_bug("a-path-descriptor-loses-a-file-removed-elsewhere", "it was freed", || {
         let farm = Farm::new(2);

@@ -10,7 +10,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, sleep, spawn};
+use allmend_env::{Instant, failpoint, sleep, spawn};
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Error, FileId};
 use rustix::io::Errno;
@@ -34,9 +34,13 @@ impl Adapter {
             return open.kept.set(Some(handle));
         }
         let (open, fs) = (Rc::downgrade(open), Rc::downgrade(&self.fs));
+        // A remover that is leaving frees at once.
+        let pin = self.fs.delay_freeing(dir);
         spawn(async move {
+            let _pin = pin;
             loop {
                 sleep(KEEP_POLL).await;
+                failpoint("fuse.keep.before_look").await;
                 let fs = fs.upgrade().filter(|_| open.strong_count() > 0)?;
                 if let Some(handle) = fs.try_to_keep_directory(dir).await.ok()? {
                     return open.upgrade().map(|open| open.kept.set(Some(handle)));

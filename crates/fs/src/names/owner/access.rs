@@ -14,7 +14,7 @@ use allmend_cluster::Channel;
 use allmend_format::inode::Flag;
 use allmend_format::{BlockAddr, FileId};
 use allmend_journal::Lsn;
-use allmend_locks::{Guard, Mode};
+use allmend_locks::{Guard, Mode, Pin};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -131,6 +131,11 @@ impl Fs {
         let access = self.take_lock(Lock::Access(file.block()).key(), Mode::Exclusive).await?;
         self.directories.accesses.forget(file.block());
         Ok((self.exclusive(file).await?, Some(access)))
+    }
+
+    /// Keeps other nodes from freeing `dir` while the result lives, if its access lock is here. This sends nothing.
+    pub fn delay_freeing(&self, dir: FileId) -> Option<Pin> {
+        Some(self.locks.lock_cached(Lock::Access(dir.block()).key(), Mode::Shared)?.pin())
     }
 
     /// The access lock of `dir`, which is about to be freed, unless somebody is using it or awaits a receipt.
