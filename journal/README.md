@@ -7,6 +7,8 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 
 - [failure-detection](decisions/failure-detection.md): signs of life go over the network, and verdicts come from the disk.
 - [void-leases](decisions/void-leases.md): a silent node loses its shared locks with its lease, and keeps its mount.
+- [pages-of-a-dead-node](decisions/pages-of-a-dead-node.md): only changes to the files that it had mapped wait until their pages are gone.
+- [read-gate](decisions/read-gate.md): fanotify holds up the reads that a silent node's kernel would answer by itself.
 - [slot-protocol](decisions/slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
 - [rejoining](decisions/rejoining.md): the rules for a mount that outlives its node, from a model.
 - [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.

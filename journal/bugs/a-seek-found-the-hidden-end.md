@@ -22,14 +22,14 @@ At first it waited 0.2 s for each seek from outside the node's PID namespace, ho
 
 ## Cost
 
-Until that thread has run, `sendfile` on the dead mount finds the file's old end. That is usually some milliseconds, and 0.2 s for a caller from outside the node's PID namespace.
+Until that thread has run, reads on the dead mount wait at the [read gate](../decisions/read-gate.md). Without one, `sendfile` finds the file's old end. That is usually some milliseconds, and 0.2 s for a caller from outside the node's PID namespace.
 
 ## What is left
 
-The watchdog waits for 10 s at most, or a starved thread would leave `sendfile` the old end for ever.
+Until there was the gate, the watchdog waited for 10 s at most, or a starved thread would have left `sendfile` the old end for ever. It now has no limit.
 By reading, a seek that needs no request can see 2^62 too, if its thread loses the processor in the few instructions between the kernel's look at the timeout and its look at the size. The node never hears of that seek.
 
 ## Test
 
 `while_a_node_leaves_no_seek_finds_the_size_that_hides_the_end` and `as_a_node_is_killed_no_seek_finds_the_size_that_hides_the_end`, in `tests/coherence/stale_pages.rs`. Without its fix the first failed in 2 of 3 runs.
-[seek_as_its_node_is_killed.py](../../tests/known-bugs/bytes/seek_as_its_node_is_killed.py) is expected to fail with seekers that are starved.
+[seek_as_its_node_is_killed.py](../../tests/known-bugs/bytes/seek_as_its_node_is_killed.py) failed with seekers that are starved, while there was that limit.

@@ -1,7 +1,5 @@
 # A slow node showed old bytes through a mapping, after another node's write had returned
 
-**Fixed for a node that is slow by itself. Open on a disk that has long been slow for everybody.**
-
 ## How it showed
 
 The disk's answers reached one node 0.55 s late, and a program there faulted in a page. The answer to one heartbeat was later still, and the node was cut off from its peers. Another node passed over it
@@ -14,20 +12,27 @@ and serves loads that ask nobody. The simulator does not judge those on a node w
 
 ## Fix
 
-A fill that ends without a lease is tried again. A node that has been passed over learns of it from its next heartbeat, and one that stays slow by itself is fenced after 12 s.
-Only when its heartbeats have outlasted the lease for 15 s, or after 16 tries and as long a time, does a fill go without.
-That time grows with `--fence-after`. At first only the tries counted, and at 20 s a node whose answers alone came 0.55 s late used them up in 55 s, before it was fenced, and filled its page.
+No page is filled without a lease. So that a slow disk still gives one, each heartbeat states the length of its lease, and the others count out that (`liveness/terms.rs`).
+A lease must last until the next heartbeat has returned, which is two round trips, so it is four times the disk's latency, between 0.5 and 10 s.
+
+The latency is the second worst of the last eight. By the worst, each single stall of the disk would slow the recoveries of the next 10 s.
+
+When the disk gets well, the stated length runs down with the lease that is left. If it fell at once, a short heartbeat could land while the node, which has not heard so, goes by the long one.
 
 ## What was tried
 
-To fill no page without a lease is exact, but then no mapping, `sendfile` or `exec` on a slow disk would ever end. To drop the page sooner only shortens the window, and the fault may then never get its page.
-A whole fix needs a lease that grows with the disk's latency, which the others would have to read in the heartbeat and count out.
+The first fix let a fill go without a lease once the heartbeats had outlasted it for 15 s, or after 16 tries and as long a time, since a node that is slow by itself has been fenced by then.
+At first only the tries counted, and at `--fence-after 20s` such a node used them up before it was fenced. Either way the bug stayed on a disk that was slow for everybody.
+
+To drop the page sooner only shortens the window, and the fault may then never get its page.
+
+`4eb8f01` was thought to ignore a new field in the heartbeat. It takes the sector for damaged, and so the node for silent. Nothing is stated until the feature `stated-leases` is active.
 
 ## Test
 
-`a_node_without_a_lease_fills_no_page_until_it_would_have_been_fenced_for_lagging` and `with_a_long_fence_after…`, in `tests/coherence/stale_pages.rs`.
-`tests/known-bugs/bytes/page_filled_without_lease.py` shows what is left, and with the argument `alone` plays the scene above.
+`on_a_slow_disk_pages_are_filled_again_under_a_longer_lease` and `a_node_that_cannot_lengthen_its_lease…`, in `tests/coherence/stale_pages.rs`. Also `crates/cluster/tests/simulated/terms.rs`,
+and `-DTERMS` in `tools/models/leases.pml`.
 
 ## Cost
 
-When the disk becomes slower than a lease, page faults and `splice` wait for the first 15 s, which is five times `--fence-after`. So do that node's writes to the same file.
+A node that dies while the disk takes over 125 ms, or within one lease after that, is recovered later, by up to 10 s. Without the feature, page faults wait for as long as the disk takes over 0.5 s.

@@ -1,6 +1,6 @@
 # Pages stayed behind a busy one while their node was silent
 
-Open after `umount -f` for a file that has no descriptor, for more than about a thousand busy pages, and for the old end on a silent node.
+Open after `umount -f` for a file that has no descriptor, for more than about a thousand busy pages, and for the old end on a silent node that has no [read gate](../decisions/read-gate.md).
 
 ## How it showed
 
@@ -35,8 +35,7 @@ None is dropped either if the watchdog is killed with its node, or could not sta
 ## Test
 
 `a_paused_node_loses_the_pages_that_lie_behind_and_between…` and `a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one…`, in `tests/coherence/stale_pages.rs`.
-Also `a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor`. For the rest, `a_forced_unmount_leaves_no_pages` there,
-and `tests/known-bugs/bytes/old_end_on_a_paused_node.py`.
+Also `a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor`. For the rest, `a_forced_unmount_leaves_no_pages` there.
 
 ## Cost
 

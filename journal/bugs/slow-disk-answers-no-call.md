@@ -11,8 +11,8 @@ A lease ends 0.5 s after its heartbeat was sent, and so it was over before it be
 ## Fix
 
 A call also goes on once a heartbeat that was sent after it began to wait has renewed the lease, even one that has run out again. The node's locks were its own when the call began, so its answer is no
-staler than one that was delayed on its way. The kernel gets no timeout with it, and clean pages are dropped again and again while there is no lease.
-A page outlasts its call, so [a fill waits longer](page-is-filled-without-a-lease.md).
+staler than one that was delayed on its way. The kernel gets no timeout with it.
+A page outlasts its call, so [a fill waits for a lease](page-is-filled-without-a-lease.md).
 
 A void node beats on, so success alone proves nothing. The heartbeat must *renew*, which it does only when every mark has been settled by a view that trusts the node.
 

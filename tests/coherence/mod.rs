@@ -13,6 +13,7 @@ mod removing;
 mod renaming;
 mod retrying;
 mod sharing;
+mod silent_kernel;
 mod stale_pages;
 mod stalls;
 

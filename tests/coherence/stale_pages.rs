@@ -60,30 +60,59 @@ fn a_node_without_its_disk_loses_its_pages_and_fills_them_again() {
     farm.finish();
 }
 
-/// Until then the node may be the only one that is slow, and the others would change the file under its page.
-#[test]
-fn a_node_without_a_lease_fills_no_page_until_it_would_have_been_fenced_for_lagging() {
-    expect_no_fill_for(Duration::from_secs(10), &Farm::new(1));
+fn delay_disk(farm: &Farm, microseconds: u32) {
+    let faults = [("latency_us".to_owned(), microseconds.into())];
+    Control::new(farm.dir().join("disk")).change_faults(faults.into_iter().collect()).unwrap();
 }
 
 #[test]
-fn with_a_long_fence_after_a_fill_waits_longer_for_a_lease() {
-    let setup = Setup { mount_options: vec!["--fence-after", "7s"], ..Setup::default() };
-    expect_no_fill_for(Duration::from_secs(28), &Farm::with(1, setup));
-}
-
-fn expect_no_fill_for(length: Duration, farm: &Farm) {
-    let disk = Control::new(farm.dir().join("disk"));
-    let delay = |microseconds: u32| {
-        disk.change_faults([("latency_us".to_owned(), microseconds.into())].into_iter().collect()).unwrap();
-    };
+fn on_a_slow_disk_pages_are_filled_again_under_a_longer_lease() {
+    let farm = Farm::new(1);
     let fault = |mappings: [&Mapping; 2]| {
-        assert_eq!(mappings[0].get(0), b'o');
-        delay(0);
+        // A page that was filled without a lease would go at the next heartbeat.
+        wait_until("a page to stay", || {
+            assert_eq!(mappings[0].get(0), b'o');
+            let beats = farm.node(0).counter("/cluster/heartbeats");
+            wait_until("more heartbeats", || farm.node(0).counter("/cluster/heartbeats") > beats + 2);
+            mappings[0].is_cached(0)
+        });
+        delay_disk(&farm, 0);
     };
-    let began = Instant::now();
-    expect_pages_to_go(farm, || delay(600_000), fault);
-    assert!(began.elapsed() > length, "a page was filled without a lease, after {:?}", began.elapsed());
+    expect_pages_to_go(&farm, || delay_disk(&farm, 600_000), fault);
+    farm.finish();
+}
+
+fn clear_features(farm: &Farm) {
+    allmend_env::block_on(async {
+        let disk = allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
+        let mut superblock = allmend_fs::read_superblock(&disk).await.unwrap();
+        superblock.features = Default::default();
+        disk.register(7).await.unwrap();
+        for offset in [0, superblock.copy_addr().offset()] {
+            disk.write(offset, superblock.encode()).await.unwrap();
+        }
+        disk.unregister().await.unwrap();
+    });
+}
+
+/// The others could pass over it at any moment, and change the file under its page.
+#[test]
+fn a_node_that_cannot_lengthen_its_lease_fills_no_page_however_long_the_disk_is_slow() {
+    let farm = Farm::with(0, Setup { mount_options: vec!["--fence-after", "300ms"], ..Setup::default() });
+    clear_features(&farm);
+    let node = farm.mount(0);
+    let fault = |mappings: [&Mapping; 2]| {
+        std::thread::scope(|scope| {
+            let (load, beats) = (scope.spawn(|| mappings[0].get(0)), node.counter("/cluster/heartbeats"));
+            assert_eq!(fs::read(node.path("file-false")).unwrap(), b"old");
+            wait_until("many heartbeats", || node.counter("/cluster/heartbeats") > beats + 20);
+            let was_filled = load.is_finished();
+            delay_disk(&farm, 0);
+            assert!(!was_filled, "a page was filled without a lease");
+            assert_eq!(load.join().unwrap(), b'o');
+        });
+    };
+    expect_pages_to_go(&farm, || delay_disk(&farm, 600_000), fault);
     farm.finish();
 }
 

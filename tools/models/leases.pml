@@ -26,7 +26,92 @@
  *   -DNO_CLOSE       a void node leaves its requests open
  *   -DNO_HOLD_BACK   it asks for locks before it has cleared itself
  *   -DNO_PAGES       the writer changes the contents without waiting for a void reader
+ *
+ * All that takes for granted that a lease which has been counted out has ended. -DTERMS checks this with a clock, for
+ * heartbeats that each state their own lease and the time to drop their pages (crates/cluster/src/liveness/terms.rs):
+ *   -DNO_RUN_DOWN    a heartbeat states a shorter lease than is left of an earlier one
+ *   -DNO_READING     the others count the usual lease, whatever is stated
+ *   -DNO_CONFIRMING  pages are exposed as soon as their heartbeat has been sent
+ *   -DNO_LOWERING    a drop time is relied on while a shorter one is in flight
+ *   -DNO_FILL_LEASE  a page is filled without a lease
  */
+
+#ifdef TERMS
+
+#define TIME_MAX  9
+#define BEATS     3
+#define LEASE_MAX 3
+#define PAGES_MAX 2
+
+byte time;
+
+/* The heartbeat on the disk. */
+byte count, stated_lease, stated_drop;
+bool is_fenced;
+
+/* The node. While its lease is out, its watchdog drops one page at each tick. */
+byte lease_end, lease_until, pages, pages_allowed;
+
+#define HAS_LEASE (time < lease_end)
+
+/* A heartbeat is sent, lands, and is confirmed, with any time in between. The last can come after the fence. */
+active proctype Heartbeat() {
+    byte lease, drop;
+end:
+    do
+    :: atomic {
+           count < BEATS ->
+           select(lease : 1 .. LEASE_MAX); select(drop : pages .. PAGES_MAX);
+#ifndef NO_RUN_DOWN
+           lease = (time + lease < lease_until -> lease_until - time : lease);
+#endif
+           lease_until = time + lease;
+#ifdef NO_CONFIRMING
+           pages_allowed = drop
+#elif !defined NO_LOWERING
+           pages_allowed = (drop < pages_allowed -> drop : pages_allowed)
+#endif
+       };
+end_fenced:
+       atomic { !is_fenced -> count++; stated_lease = lease; stated_drop = drop };
+       atomic { lease_end = lease_until; pages_allowed = drop; lease = 0; drop = 0 }
+    od
+}
+
+#ifdef NO_FILL_LEASE
+#define MAY_FILL true
+#else
+#define MAY_FILL HAS_LEASE
+#endif
+
+active proctype Machine() {
+end:
+    do
+    :: d_step { MAY_FILL && pages < pages_allowed -> pages++ }
+    :: d_step { time < TIME_MAX -> pages = (!HAS_LEASE && pages > 0 -> pages - 1 : pages); time++ }
+    :: d_step { pages > 0 -> pages = 0 }
+    od
+}
+
+#ifdef NO_READING
+#define COUNTED 1
+#else
+#define COUNTED stated_lease
+#endif
+
+/* It counts from when it first saw the heartbeat that stands after the fence, or under its mark. */
+active proctype Recoverer() {
+    byte value, seen;
+    atomic { value = count; seen = time };
+    atomic { is_fenced = true; seen = (count == value -> seen : time); value = 0 };
+end:
+    do
+    :: d_step { time >= seen + COUNTED -> assert(!HAS_LEASE) }
+    :: d_step { time >= seen + COUNTED + stated_drop -> assert(pages == 0) }
+    od
+}
+
+#else
 
 /* The two halves are checked apart, each with as little of the other as it needs. */
 #ifdef LOCKS
@@ -282,3 +367,5 @@ end:
     :: d_step { suspicions < SUSPICIONS && standing[newest] == ACTIVE -> suspicions++; publish(SUSPECT) }
     od
 }
+
+#endif

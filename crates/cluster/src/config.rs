@@ -23,7 +23,7 @@ pub struct Config {
 ///
 /// None bears on safety: they trade the speed of recovery against fencing a node that was merely
 /// slow. The lease is not among them, because nodes that disagreed on it could serve stale data:
-/// see [`Timing::LEASE`].
+/// each heartbeat states its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Timing {
     /// How often a node writes its heartbeat.
@@ -44,12 +44,25 @@ pub struct Timing {
 }
 
 impl Timing {
-    /// How long a heartbeat lets its writer answer from its caches, from when it was sent.
+    /// How long a heartbeat lets its writer answer from its caches, from when it was sent, unless it states otherwise.
     pub const LEASE: Duration = Duration::from_millis(500);
+
+    /// The longest lease that a heartbeat states, however slow the disk.
+    pub const LEASE_MAX: Duration = Duration::from_secs(10);
 
     /// How much longer the others wait. It covers clocks whose rates differ by up to 2%, the
     /// kernel's rounding of timeouts, and a timeout that the kernel starts late.
     pub const LEASE_MARGIN: Duration = Duration::from_millis(200);
+
+    /// A node is given this many times as long to drop its pages as it reckons with, up to [`Self::DROP_TIME_MAX`]. It
+    /// cannot know how many processes have mapped each, nor how busy its machine will be.
+    pub const DROP_SLACK: u32 = 4;
+
+    /// Pages that can be dropped in this time are gone within that margin, and so need no statement.
+    pub const DROP_TIME_FREE: Duration = Self::LEASE_MARGIN.checked_div(Self::DROP_SLACK).unwrap();
+
+    /// The longest that a node may state for dropping its kernel's pages.
+    pub const DROP_TIME_MAX: Duration = Duration::from_secs(18);
 
     /// For how long the view must have distrusted a node before its recovery may end. Whoever has found a
     /// node trusted more recently than this knows, without asking the disk, that it has not been recovered

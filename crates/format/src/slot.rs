@@ -174,6 +174,31 @@ pub struct Heartbeat {
     pub view: u64,
     /// What the layers above want known if the writer falls silent. At most [`NOTE_BYTES_MAX`].
     pub note: Vec<u8>,
+    /// What the others must wait out if this is the writer's last heartbeat.
+    pub terms: Terms,
+}
+
+/// What a heartbeat states of its writer's timing.
+///
+/// Zeros state nothing. They are also what pads a sector, so a field can be added at the end. A release that lacks the
+/// field takes a heartbeat that uses it for damage, so each needs a [`Feature`](crate::Feature).
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Terms {
+    /// For how long after sending this the writer may answer from its caches. Zero stands for 500.
+    pub lease_ms: u16,
+    /// How much longer its kernel may show pages. Zero if they are so few that the lease's margin covers them.
+    pub drop_ms: u16,
+    /// Whom to ask whether they have gone sooner.
+    pub watchdog: Option<WatchdogContact>,
+}
+
+/// How to hear from the process that drops a silent node's pages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WatchdogContact {
+    /// Where it accepts connections.
+    pub address: SocketAddr,
+    /// What it sends on them while the pages are gone. Whatever else may come to listen there cannot know this.
+    pub token: [u8; 16],
 }
 
 /// The longest note in a heartbeat.
@@ -269,8 +294,30 @@ mod tests {
             is_marked: true,
             view: u64::MAX,
             note: vec![u8::MAX; NOTE_BYTES_MAX],
+            terms: Terms {
+                lease_ms: u16::MAX,
+                drop_ms: u16::MAX,
+                watchdog: Some(WatchdogContact {
+                    address: "[fe80::1]:65535".parse().unwrap(),
+                    token: [9; _],
+                }),
+            },
         };
         assert_eq!(Heartbeat::decode(&beat.encode(VOLUME, 3), VOLUME, 3), Some(beat));
+    }
+
+    #[test]
+    fn a_heartbeat_that_states_no_terms_has_the_bytes_of_one_from_before_there_were_any() {
+        #[derive(Serialize, Deserialize)]
+        struct Earlier(ReservationKey, u64, Option<Reach>, bool, u64, Vec<u8>);
+        impl InSector for Earlier {
+            const MAGIC: [u8; 4] = Heartbeat::MAGIC;
+            fn is_sound(&self) -> bool {
+                true
+            }
+        }
+        let sector = Earlier(ReservationKey(1), 2, None, true, 3, vec![4]).encode(VOLUME, 3);
+        assert_eq!(Heartbeat::decode(&sector, VOLUME, 3).map(|beat| beat.terms), Some(Terms::default()));
     }
 
     #[test]

@@ -15,6 +15,12 @@ use crate::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock}
 /// The most changes that the head holds.
 pub const CHANGES_MAX: usize = 48;
 
+/// The most lingering nodes that it lists.
+pub const LINGERING_MAX: usize = 48;
+
+/// The most of both together. Neither takes more than eight bytes.
+const ITEMS_MAX: usize = 54;
+
 /// How many slots one page describes.
 pub const PAGE_SLOTS: usize = 64;
 
@@ -91,6 +97,15 @@ pub struct Head {
     pub folded: u64,
     /// The slots that have changed since view `folded`. They override the pages.
     pub changes: Vec<(Slot, Entry)>,
+    /// The fenced nodes whose kernels may still show pages of files. Only `Feature::StatedLeases` allows any.
+    pub lingering: Vec<NodeId>,
+}
+
+impl Head {
+    /// How many changes fit beside the lingering nodes.
+    pub fn room_for_changes(&self) -> usize {
+        CHANGES_MAX.min(ITEMS_MAX.saturating_sub(self.lingering.len()))
+    }
 }
 
 impl InSector for Head {
@@ -99,7 +114,9 @@ impl InSector for Head {
     fn is_sound(&self) -> bool {
         self.number < u64::MAX
             && self.exclusive != Some(ReservationKey(0))
-            && self.changes.len() <= CHANGES_MAX
+            && self.lingering.len() <= LINGERING_MAX
+            && self.lingering.iter().all(|node| node.slot.0 < SLOTS_MAX)
+            && self.changes.len() <= self.room_for_changes()
             && self.changes.iter().all(|(slot, _)| slot.0 < SLOTS_MAX)
     }
 }
@@ -133,7 +150,8 @@ pub struct Roster {
 impl Roster {
     /// The view of a new volume.
     pub fn empty(superblock: &Superblock, sentinel: ReservationKey) -> Self {
-        let head = Head { number: 0, sentinel, exclusive: None, survey: None, folded: 0, changes: vec![] };
+        let (changes, lingering) = Default::default();
+        let head = Head { number: 0, sentinel, exclusive: None, survey: None, folded: 0, changes, lingering };
         Self { head, entries: vec![Entry::default(); superblock.slots_max.into()] }
     }
 
@@ -267,6 +285,10 @@ mod tests {
             survey: Some(number),
             folded: number,
             changes,
+            lingering: vec![
+                NodeId { slot: Slot(SLOTS_MAX - 1), generation: u32::MAX };
+                ITEMS_MAX - CHANGES_MAX
+            ],
         };
         let roster = Roster { head, entries: vec![entry; SLOTS_MAX.into()] };
         assert_eq!(Roster::decode(&sectors(&roster, &roster), &superblock), Some(roster));

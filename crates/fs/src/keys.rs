@@ -34,6 +34,8 @@ pub enum Lock {
     /// Nothing. A node pins it while its kernel has the directory with this inode (see `names::moves`), or has the
     /// program with it open for writing (see `data::running`).
     Presence(BlockAddr),
+    /// Nothing. A node with many pages pins it while programs can reach those of the file with this inode (see `silent`).
+    Pages(BlockAddr),
 }
 
 impl fmt::Display for Lock {
@@ -47,6 +49,7 @@ impl fmt::Display for Lock {
             Self::Growth => write!(f, "growing the volume"),
             Self::Unmapping => write!(f, "giving space back to the disk"),
             Self::Presence(inode) => write!(f, "the list of nodes that are present in inode {inode}"),
+            Self::Pages(inode) => write!(f, "the list of nodes that have pages of inode {inode}"),
             Self::Shortage => write!(f, "the last free space"),
             Self::Group(group) => write!(f, "allocation group {}", group.0),
         }
@@ -61,7 +64,7 @@ impl Lock {
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
             Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) | Self::Unmapping => None,
-            Self::Presence(_) => None,
+            Self::Presence(_) | Self::Pages(_) => None,
         }
     }
 
@@ -81,6 +84,7 @@ impl Lock {
             8 => Self::Growth,
             9 => Self::Unmapping,
             10 => Self::Presence(BlockAddr(key.id)),
+            20 => Self::Pages(BlockAddr(key.id)),
             _ => return None,
         })
     }
@@ -105,6 +109,7 @@ impl Lock {
             Self::Growth => plain(8, 0),
             Self::Unmapping => plain(9, 0),
             Self::Presence(inode) => plain(10, inode.0),
+            Self::Pages(inode) => plain(20, inode.0),
         }
     }
 }

@@ -73,6 +73,7 @@ pub use mkfs::{mkfs, mkfs_for, read_either_place, read_superblock};
 pub use mount::Config;
 pub use names::{LINKS_MAX, Place, Presence};
 pub use permissions::{ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
+pub use silent::PagesPin;
 pub use space::Unmapping;
 pub use space::read_usage;
 pub use stats::{FsStats, Stats};
@@ -94,6 +95,7 @@ pub struct Fs {
     /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.
     serials: [Cell<u32>; 2],
     freed: freed::Freed,
+    pageless: silent::Pageless,
 }
 
 impl std::ops::Deref for Fs {

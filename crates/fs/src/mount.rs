@@ -124,6 +124,7 @@ impl Fs {
             cache: InodeCache::new(Allocator::new(volume, this.clone()), this.clone()),
             life: Life::default(),
             untold: RefCell::default(),
+            pageless: Default::default(),
             open_files: RefCell::default(),
             buffered: Default::default(),
             prefetched: Default::default(),

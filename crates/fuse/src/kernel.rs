@@ -21,6 +21,9 @@ pub const WAIT_FOR_UNSEEN: std::time::Duration = std::time::Duration::from_milli
 /// The size that a file is left with. No program reads that far.
 pub const LAST_SIZE: u64 = 1 << 62;
 
+/// The most descriptors that a mount can have, and so the most that are [posted](Kernel::post).
+pub const OPEN_MAX: usize = 1 << 22;
+
 /// Keeps the watchdog informed of something until it is dropped.
 pub type Posted = Box<dyn std::any::Any>;
 
@@ -213,7 +216,12 @@ pub trait Kernel {
         Box::pin(std::future::pending())
     }
 
-    /// Has the pages of an open file dropped if the node falls silent or ends, for as long as the result lives.
+    /// Has the pages of an inode dropped if the lease ends, for as long as the result lives. `None` if only the node can.
+    fn post_pages(&self, _inode: NodeId, _may_be_dirtied: bool) -> Option<Posted> {
+        None
+    }
+
+    /// Has the end of an open file hidden if the node ends, for as long as the result lives.
     fn post(&self, _inode: NodeId) -> Option<Posted> {
         None
     }

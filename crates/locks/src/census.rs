@@ -100,6 +100,8 @@ async fn ask_everyone(node: &Node, wanted: Vec<(Partition, Epoch)>) -> Option<BT
             missing.retain(|member| placement.is_member(*member));
         }
         if missing.is_empty() {
+            let lost = crate::lingering::rows_for_lost_pins(&placement);
+            tables.iter_mut().for_each(|table| table.extend_from_slice(&lost));
             let partitions = wanted.iter().map(|(partition, _)| *partition);
             return Some(partitions.zip(tables.into_iter().map(Bytes::from)).collect());
         }

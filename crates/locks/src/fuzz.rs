@@ -76,7 +76,7 @@ pub fn messages(mut bytes: &[u8]) {
 pub(crate) fn adopt(state: &mut State, standings: [Standing; 4]) {
     let members =
         NODES.into_iter().zip(standings).map(|(node, standing)| Member { node, standing }).collect();
-    state.adopt(&View { number: state.post.placement.view_number + 1, members });
+    state.adopt(&View { number: state.post.placement.view_number + 1, members, lingering: Vec::new() });
 }
 
 /// Takes one step with everything that is due, as if the disk and the holder answered at once.

@@ -16,6 +16,7 @@ pub mod fuzz;
 mod guard;
 mod keeper;
 mod key;
+mod lingering;
 mod locks;
 mod message;
 mod node;

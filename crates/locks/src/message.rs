@@ -149,6 +149,8 @@ pub(crate) enum Call {
     IsVoid(Key),
     /// Do you have a pin on this key? To hold its lock does not count.
     IsInUse(Key),
+    /// Which lingering nodes may have had this key pinned? None lingers on a volume where a member could not answer.
+    LingeringPins(Key),
 }
 
 /// The answer to a [`Call`].
@@ -194,7 +196,7 @@ impl Call {
             Self::Report(..) => "report",
             Self::IsVoid(_) => "is_void",
             Self::Census(..) => "census",
-            Self::Pins(_) | Self::HasPin(_) | Self::IsInUse(_) => "pins",
+            Self::Pins(_) | Self::HasPin(_) | Self::IsInUse(_) | Self::LingeringPins(_) => "pins",
         }
     }
 }

@@ -61,6 +61,8 @@ pub(crate) type Keepers = SmallVec<[NodeId; KEEPERS_MAX]>;
 pub(crate) struct Placement {
     pub view_number: u64,
     standings: FxHashMap<NodeId, Standing>,
+    /// See [`View::lingering`].
+    pub lingering: Vec<NodeId>,
     keepers: Vec<Keepers>,
 }
 
@@ -70,6 +72,7 @@ impl Placement {
         Self {
             view_number: 0,
             standings: FxHashMap::default(),
+            lingering: Vec::new(),
             keepers: vec![Keepers::new(); partitions.into()],
         }
     }
@@ -85,7 +88,12 @@ impl Placement {
             keepers if keepers.iter().all(is_active) => best(partition, keepers.iter().chain(&newcomers)),
             _ => best(partition, &active),
         });
-        Self { view_number: view.number, keepers: keepers.collect(), standings }
+        Self {
+            view_number: view.number,
+            keepers: keepers.collect(),
+            standings,
+            lingering: view.lingering.clone(),
+        }
     }
 
     pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {
@@ -117,6 +125,11 @@ impl Placement {
 
     pub(crate) fn is_member(&self, node: NodeId) -> bool {
         self.standings.contains_key(&node)
+    }
+
+    /// Whether the tables must go on listing what it holds, or held when it died.
+    pub(crate) fn is_remembered(&self, node: NodeId) -> bool {
+        self.is_member(node) || self.lingering.contains(&node)
     }
 
     pub(crate) fn is_active(&self, node: NodeId) -> bool {
@@ -164,7 +177,7 @@ mod tests {
             node: NodeId { slot: Slot(slot), generation: 1 },
             standing: if active { Standing::Active } else { Standing::Suspect },
         };
-        View { number: 1, members: (0..).zip(active).map(member).collect() }
+        View { number: 1, members: (0..).zip(active).map(member).collect(), lingering: Vec::new() }
     }
 
     proptest! {

@@ -76,6 +76,9 @@ impl State {
             // This one takes time, so `node` answers it.
             Call::Census(..) => None,
             Call::Pins(key) => keeper.pins(post, from, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
+            Call::LingeringPins(key) => {
+                keeper.lingering_pins(post, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes))
+            }
             Call::IsVoid(key) => Some(Reply::IsVoid(cache.downconvert_if_void(post, key))),
             Call::HasPin(key) => Some(Reply::HasPin(cache.holds_or_pins(key))),
             Call::IsInUse(key) => Some(Reply::HasPin(cache.is_pinned(key))),

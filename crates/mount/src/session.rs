@@ -11,8 +11,8 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use allmend_cluster::{Stopped, Timing};
-use allmend_env::{now, sleep, spawn, timeout, yield_now};
+use allmend_cluster::Stopped;
+use allmend_env::{now, spawn, timeout, yield_now};
 use allmend_format::SECTOR_BYTES;
 use allmend_fs::Fs;
 use allmend_fuse::protocol::abi::REQUEST_BYTES_MAX;
@@ -27,9 +27,10 @@ use crate::mountpoint::{Kind, Mountpoint};
 use crate::polling::{Polling, SHORT_WAIT};
 use crate::threads::{self, spawn_blocking};
 use crate::watchdog::Watchdog;
+use crate::watchdog::gate::Gate;
 
-/// How long a leave waits for pages to be dropped after `umount -f`. That looks at other file systems too.
-const DROPPING_MAX: Duration = Duration::from_secs(5);
+/// How long a leave waits for pages to be dropped after `umount -f`. That looks at other file systems too, which may hang.
+const DROPPING_MAX: Duration = Duration::from_secs(30);
 
 const READAHEAD_BYTES: usize = 4 << 20;
 
@@ -39,7 +40,9 @@ pub struct Session {
     device: Rc<Device>,
     mountpoint: Arc<Mountpoint>,
     buffer: Vec<u8>,
-    _watchdog: Option<Watchdog>,
+    /// The requests that were read while mounting.
+    unanswered: Vec<Vec<u8>>,
+    watchdog: Option<Watchdog>,
 }
 
 /// How a session ended.
@@ -64,17 +67,27 @@ impl Session {
         let (path, settings) = (path.to_owned(), options.clone());
         let (mountpoint, fd) = spawn_blocking(move || Mountpoint::attach(&path, &settings, kind)).await??;
         let device = Rc::new(Device::new(fd, procfs, &mountpoint)?);
-        device.board.set_silent_from(now() + Timing::LEASE);
-        let watchdog = Watchdog::start(mountpoint.connection(), device.as_fd(), &device.board);
+        let mut buffer = vec![0; REQUEST_BYTES_MAX];
+        let first_request = device.receive(&mut buffer).await?.unwrap_or_default();
+        let features = handshake(&*device, first_request, options.oldest_kernel)?;
+        let mut unanswered = Vec::new();
+        let gate = Gate::put_on(mountpoint.path(), &device, &mut buffer, &mut unanswered).await.inspect_err(|error| {
+            tracing::info!("without fanotify ({error}), `sendfile` can find a file's old end while this node is paused");
+        });
+        let watchdog = Watchdog::start(
+            mountpoint.connection(),
+            device.as_fd(),
+            &device.board,
+            gate.ok(),
+            fs.cluster(),
+            options,
+        );
         let watchdog = watchdog.inspect_err(|error| {
             tracing::warn!(
                 "if killed, this node may linger ({error}), and its mappings may show old bytes; mount fusectl on \
                  /sys/fs/fuse/connections"
             );
         });
-        let mut buffer = vec![0; REQUEST_BYTES_MAX];
-        let first_request = device.receive(&mut buffer).await?.unwrap_or_default();
-        let features = handshake(&*device, first_request, options.oldest_kernel)?;
         if !features.maps_direct_files {
             tracing::warn!("files cannot be mapped shared on this mount (ENODEV): that takes Linux 6.6");
         }
@@ -94,7 +107,8 @@ impl Session {
             device,
             mountpoint: Arc::new(mountpoint.ready()),
             buffer,
-            _watchdog: watchdog.ok(),
+            unanswered,
+            watchdog: watchdog.ok(),
         })
     }
 
@@ -106,10 +120,11 @@ impl Session {
 
     /// Answers requests until the file system is unmounted, `quit` is ready, or the node stops.
     pub async fn serve(self, quit: impl Future<Output = ()>) -> Ending {
-        let Self { adapter, device, mountpoint, buffer, _watchdog } = self;
+        let Self { adapter, device, mountpoint, buffer, unanswered, watchdog } = self;
         // Unless the node leaves, its dead mount stays in place, so that jobs get errors. If it were removed, they
         // would go on writing into the directory beneath.
         let mountpoint = ManuallyDrop::new(mountpoint);
+        unanswered.iter().for_each(|request| adapter.accept(request));
         let mut requests = spawn(answer_requests(adapter.clone(), device.clone(), buffer));
         // It runs on while the node leaves, since a drop of pages must not be cut short.
         let saver = adapter.clone();
@@ -121,9 +136,19 @@ impl Session {
                 () = quit => {}
             }
             let (was_mounted, may_have_stores) = (!adapter.is_unmounted(), adapter.may_have_dirty_pages());
+            if let Some(gate) = watchdog.as_ref().and_then(|it| it.gate.as_ref()).filter(|_| !was_mounted) {
+                // After `umount -f` nothing else keeps a `splice` from old pages and old ends.
+                gate.shut();
+            }
             if !was_mounted && adapter.has_open_files_with_pages() {
                 let place = Arc::clone(&mountpoint);
-                let _ = timeout(DROPPING_MAX, spawn_blocking(move || place.drop_last_pages())).await;
+                if timeout(DROPPING_MAX, spawn_blocking(move || place.drop_last_pages())).await.is_err() {
+                    adapter
+                        .fs()
+                        .cluster()
+                        .stop("the pages of open files could not be dropped, and may come to show old bytes");
+                    return std::future::pending().await;
+                }
             }
             let mut is_saved = adapter.close().await;
             // On other threads, since emptying the kernel's caches can outlast a lease.
@@ -154,14 +179,14 @@ impl Session {
             biased;
             reason = stopped => Ending::Stopped(reason.to_string()),
             never = adapter.drop_pages_without_lease() => never,
-            never = reassure_watchdog(&device, &adapter) => never,
+            never = let_reads_through(watchdog.as_ref(), &device, adapter.fs()) => never,
             left = leave => left.unwrap_or_else(|error| Ending::Stopped(error.to_string())),
         };
         requests.abort();
         saver.abort();
         if !matches!(ending, Ending::Stopped(_)) {
             // In this order, since the watchdog has last work to do on the connection.
-            drop(_watchdog);
+            drop(watchdog);
             drop(ManuallyDrop::into_inner(mountpoint));
         }
         ending
@@ -173,19 +198,14 @@ async fn await_disk(fs: &Fs) {
     let _ = fs.cluster().disk().urgent().read(0, SECTOR_BYTES).await;
 }
 
-/// Keeps the watchdog from dropping pages, for as long as this node can do that itself.
-async fn reassure_watchdog(device: &Device, adapter: &Adapter) -> ! {
-    loop {
-        // Its own drop stays at the first dirty page, for as long as it has no lease to write that.
-        let lease_end = adapter.fs().cluster().lease_end();
-        let is_stuck = lease_end <= now() && adapter.may_have_dirty_pages();
-        device.board.set_silent_from(if is_stuck {
-            lease_end
-        } else {
-            lease_end.max(now() + Timing::LEASE / 2)
-        });
-        sleep(Timing::LEASE / 4).await;
+/// Serves the read gate, if there is one.
+async fn let_reads_through(watchdog: Option<&Watchdog>, device: &Device, fs: &Fs) -> ! {
+    if let Some(gate) = watchdog.and_then(|watchdog| watchdog.gate.as_ref())
+        && let Err(error) = gate.let_reads_through(device, fs.cluster()).await
+    {
+        fs.cluster().stop(format!("cannot serve the read gate: {error}"));
     }
+    std::future::pending().await
 }
 
 /// Reads requests and starts to answer each, until the file system is unmounted.

@@ -1,6 +1,6 @@
 //! Finding a node that beats, but much more slowly than this one.
 //!
-//! It is never silent for long enough to be fenced. Yet its lease keeps being declared void, and it gives up its
+//! It is never silent for long enough to be fenced. Yet it keeps being suspected, and it gives up its
 //! locks at a crawl, or not at all. Its pace is measured on the watch clock, which slows down with this node's own
 //! heartbeats, so a disk that is slow for everybody makes nobody lag. Nothing here bears on safety.
 
@@ -14,11 +14,6 @@ use crate::Timing;
 const PATIENCE: u32 = 4;
 /// It takes at least this many late heartbeats in a row. One long wait may be a failover, and is for `silence`.
 const LATE_BEATS_MIN: u32 = 3;
-
-/// A node that has been too slow for a lease for this long, and is still there, is no slower than the others.
-pub(crate) fn outlasted_after(timing: &Timing) -> Duration {
-    timing.fence_after * (PATIENCE + 1)
-}
 
 /// One observer's record of one member's pace.
 #[derive(Default)]

@@ -15,14 +15,14 @@ use allmend_env::{failpoint, reached, sleep_until};
 use allmend_format::NodeId;
 use allmend_format::view::{Roster, State};
 
+use crate::Result;
 use crate::cluster::Node;
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::Silence;
-use crate::{Result, Timing};
 
 /// Declares `ward` void once its lease is out, unless it beats again or stops being a suspect.
 pub(crate) async fn declare_void(me: &Registrant, ward: NodeId, silence: &Silence) -> Result<()> {
-    sleep_until(silence.first_seen() + Timing::LEASE + Timing::LEASE_MARGIN).await;
+    sleep_until(silence.lease_out_at()).await;
     while me.views.roster().state(ward) == Some(State::Suspect) {
         let view_before_mark = me.views.number();
         failpoint("cluster.void.before_mark").await;

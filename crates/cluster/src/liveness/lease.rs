@@ -5,19 +5,24 @@
 //! heartbeat that still stands after the fence. Seeing comes after sending, so with a margin for
 //! the clocks' rates the others' count always ends later. No two clocks are ever compared.
 //!
-//! On a slow disk a lease is over before its heartbeat returns. A call then waits for a heartbeat that was sent
-//! after it began to wait. That proves that the node's locks were still its own at that moment, which is all that
-//! one answer needs. The kernel may keep nothing of such an answer.
+//! Each heartbeat states how long its lease is, and that follows the disk's latency (see `terms`). Where it cannot, a lease
+//! is over before its heartbeat returns. A call then waits for a heartbeat that was sent after it began to wait. That
+//! proves that the node's locks were still its own at that moment, which is all that one answer needs. The kernel may
+//! keep nothing of such an answer.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::time::Duration;
 
 use allmend_env::{Bug, Instant, now, planted, reached, sleep_until};
-use allmend_format::slot::Writer;
+use allmend_format::Feature;
+use allmend_format::slot::{Terms, Writer};
+use allmend_format::view::State;
 use tokio::sync::Notify;
 
+use crate::liveness::lingering;
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::Silence;
+use crate::liveness::terms::{LONGEST, lease_of, with_margin};
 use crate::{Fenced, Result, Timing};
 
 /// This node's own lease.
@@ -28,12 +33,16 @@ pub(crate) struct Lease {
     last_beat: Cell<Instant>,
     /// How long the disk took over it.
     last_beat_took: Cell<Duration>,
-    /// For how long every heartbeat has taken longer than a lease. One long wait counts for little.
-    slow_for: Cell<Duration>,
+    /// The end of the lease that it was sent for.
+    last_beat_allows: Cell<Instant>,
+    /// When the last heartbeat that renewed the lease was sent.
+    renewed_from: Cell<Instant>,
     doubt: Cell<Doubt>,
     /// Set once the node has stopped or is leaving. No heartbeat renews the lease after that.
     is_over: Cell<bool>,
     renewal: Notify,
+    /// Is told of each new end before anything can rely on it.
+    pub observer: OnceCell<Box<dyn Fn(Instant)>>,
 }
 
 /// Whether the lease may have been declared void (see `void`). Heartbeats go on meanwhile, but renew nothing.
@@ -63,20 +72,12 @@ impl Lease {
         self.last_beat_took.get()
     }
 
-    pub fn slow_for(&self) -> Duration {
-        self.slow_for.get()
-    }
-
-    /// Notes that the heartbeat that was `sent` at that time has succeeded.
-    pub fn note_beat(&self, sent: Instant) {
+    /// Notes that the heartbeat that was `sent` at that time has succeeded, and `allows` a lease until then.
+    pub fn note_beat(&self, sent: Instant, allows: Instant) {
         if !self.is_over.get() {
             self.last_beat.set(sent);
-            let took = sent.elapsed();
-            self.last_beat_took.set(took);
-            self.slow_for.update(|sum| match took >= Timing::LEASE {
-                true => sum + took.min(Timing::LEASE * 4),
-                false => Duration::ZERO,
-            });
+            self.last_beat_took.set(sent.elapsed());
+            self.last_beat_allows.set(allows);
         }
     }
 
@@ -89,7 +90,7 @@ impl Lease {
 
     /// Ends what is left of the lease. If a mark is found while some is, this machine's clock has stood still.
     pub fn cut_short(&self) {
-        self.end.update(|end| end.min(now()));
+        self.set_end(self.end.get().min(now()));
     }
 
     pub fn needs_view(&self) -> bool {
@@ -107,19 +108,25 @@ impl Lease {
         if is_trusted && self.doubt.get() == Doubt::ViewRead {
             self.doubt.set(Doubt::None);
         }
-        let end = self.last_beat.get() + Timing::LEASE;
-        if self.is_over.get() || self.doubt.get() != Doubt::None || end <= self.end.get() {
+        let (sent, before) = (self.last_beat.get(), self.end.get());
+        if self.is_over.get() || self.doubt.get() != Doubt::None || sent <= self.renewed_from.get() {
             return false;
         }
-        let before = self.end.replace(end);
+        self.renewed_from.set(sent);
+        self.set_end(self.last_beat_allows.get());
         self.renewal.notify_waiters();
         before != Instant::ZERO && before <= now()
     }
 
     pub fn end_for_good(&self) {
         self.is_over.set(true);
-        self.end.set(Instant::ZERO);
+        self.set_end(Instant::ZERO);
         self.last_beat.set(Instant::ZERO);
+    }
+
+    fn set_end(&self, end: Instant) {
+        self.observer.get().inspect(|tell| tell(end));
+        self.end.set(end);
     }
 
     /// Waits until the lease is valid, or has been renewed by a heartbeat that was sent after this call.
@@ -128,28 +135,37 @@ impl Lease {
     /// fenced it, and renews the lease once the node knows what is still its own.
     pub async fn confirmed(&self) {
         let began = now();
-        while self.end() <= now().min(began + Timing::LEASE) {
+        while self.end() <= now() && self.renewed_from.get() <= began {
             self.renewal.notified().await;
         }
     }
 }
 
-/// Waits until a fenced node can no longer answer from any cache.
+/// Waits until a fenced node can no longer answer from any cache. If its kernel may still show pages then, the view
+/// says so. This node's copy of the view must be from after the fence.
 pub(crate) async fn wait_out(me: &Registrant, fenced: &Fenced, mut silence: Silence) -> Result<()> {
     if planted(Bug::NoLease) {
         return Ok(());
     }
     let writer = Writer { key: fenced.key(), node: Some(fenced.node()) };
-    match me.pulse(writer).await? {
-        None => silence = Silence::new(me),
-        pulse if silence.observe(me, &pulse) => reached("a heartbeat landed just before the fence"),
-        Some(_) => {}
+    let pulse = me.pulse(writer).await?;
+    if pulse.is_none() {
+        silence = Silence::new(me);
+    } else if silence.observe(me, &pulse) {
+        reached("a heartbeat landed just before the fence");
     }
+    let may_have_stated = me.features.get().is_announced(Feature::StatedLeases)
+        && me.views.roster().state(fenced.node()) != Some(State::Absent);
+    let terms = match pulse {
+        Some(last) if last.key == fenced.key() => last.terms,
+        None if may_have_stated => LONGEST,
+        _ => Terms::default(),
+    };
     tokio::select! {
         biased;
         // Someone who began to watch earlier has counted it out already.
         () = me.views.wait_for(|roster| roster.is_over(fenced.node())) => {}
-        () = sleep_until(silence.first_seen() + Timing::LEASE + Timing::LEASE_MARGIN) => {}
+        () = sleep_until(silence.first_seen() + with_margin(lease_of(terms))) => {}
     }
-    Ok(())
+    lingering::begin(me, fenced.node(), terms, silence.first_seen()).await
 }

@@ -17,6 +17,9 @@ pub struct View {
     pub number: u64,
     /// Sorted by node. No two share a slot.
     pub members: Vec<Member>,
+    /// The fenced nodes whose kernels may still show pages. Each is listed before it expires, and may stay so when
+    /// it has gone.
+    pub lingering: Vec<NodeId>,
 }
 
 /// One node of a view.
@@ -79,6 +82,7 @@ impl From<&Roster> for View {
             };
             Some(Member { node, standing })
         };
-        Self { number: roster.head.number, members: roster.members().filter_map(member).collect() }
+        let members = roster.members().filter_map(member).collect();
+        Self { number: roster.head.number, members, lingering: roster.head.lingering.clone() }
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use allmend_device::{Disk, Error as DiskError, Swap};
 use allmend_env::{Instant, now, random, reached, sleep};
-use allmend_format::view::{CHANGES_MAX, Entry, Head, Roster, State};
+use allmend_format::view::{Entry, Head, Roster, State};
 use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
 use futures::future::join_all;
 use tokio::sync::{Mutex, Notify};
@@ -256,13 +256,14 @@ impl ViewStore {
     async fn step(&self, base: &Roster, wanted: Roster) -> Result<bool> {
         let differs = |(slot, entry): &(Slot, Entry)| base.entries[usize::from(slot.0)] != *entry;
         let mut changes: Vec<_> = (0..).map(Slot).zip(wanted.entries).filter(differs).collect();
-        let head = if changes.len() <= CHANGES_MAX { wanted.head } else { base.head.clone() };
-        changes.truncate(CHANGES_MAX);
+        let head =
+            if changes.len() <= wanted.head.room_for_changes() { wanted.head } else { base.head.clone() };
+        changes.truncate(head.room_for_changes());
 
         let mut next = Roster { head, entries: base.entries.clone() };
         next.head.number = base.head.number + 1;
         next.head.changes.retain(|(slot, _)| changes.iter().all(|(changed, _)| changed != slot));
-        if next.head.changes.len() + changes.len() > CHANGES_MAX {
+        if next.head.changes.len() + changes.len() > next.head.room_for_changes() {
             if !self.fold(base).await? {
                 return Ok(false);
             }

@@ -18,4 +18,5 @@ mod partitions;
 mod recovery;
 mod slowness;
 mod tenant;
+mod terms;
 mod void_leases;

@@ -12,6 +12,7 @@ mod full_volume;
 mod growth;
 mod hindsight;
 mod ledger;
+mod lingering_pages;
 mod losses;
 mod names;
 mod open_bugs;

@@ -21,6 +21,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
 use super::attributes::Attributes;
+use super::exposure::Exposure;
 use super::pages::{Filled, Pages};
 use super::receipts::Receipts;
 use super::size::Size;
@@ -36,6 +37,7 @@ pub struct Inode {
     pub attributes: Attributes,
     pub size: Size,
     pub filled: Filled,
+    pub(super) exposure: RefCell<Option<Box<Exposure>>>,
     /// The open descriptors, and of those the ones that can write and the ones of running programs.
     pub opens: Cell<u32>,
     pub writers: Cell<u32>,
@@ -229,6 +231,7 @@ impl Inodes {
             size: Size::new(attributes.told().size),
             attributes,
             filled: Filled::default(),
+            exposure: RefCell::default(),
             opens: Cell::default(),
             writers: Cell::default(),
             executions: Cell::default(),

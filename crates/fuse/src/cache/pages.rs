@@ -122,11 +122,18 @@ struct Locked {
 pub struct Filled {
     bytes: Cell<(u64, u64)>,
     fills: Cell<u32>,
+    /// The lengths of the fills since it was empty, added up.
+    sum: Cell<u64>,
 }
 
 impl Filled {
     pub fn is_empty(&self) -> bool {
         !self.touches(&WHOLE_FILE)
+    }
+
+    pub(super) fn bytes_at_most(&self) -> u64 {
+        let (start, end) = self.bytes.get();
+        self.sum.get().min(end - start)
     }
 
     pub(super) fn touches(&self, bytes: &Range<u64>) -> bool {
@@ -135,6 +142,8 @@ impl Filled {
     }
 
     fn add(&self, bytes: &Range<u64>) {
+        self.sum
+            .set(if self.is_empty() { 0 } else { self.sum.get() }.saturating_add(bytes.end - bytes.start));
         let (start, end) = if self.is_empty() { (bytes.start, bytes.end) } else { self.bytes.get() };
         self.bytes.set((start.min(bytes.start), end.max(bytes.end)));
         self.fills.update(|fills| fills.wrapping_add(1));
@@ -500,6 +509,7 @@ impl Cache {
             let (start, end) = inode.filled.bytes.get();
             if inode.filled.fills.get() == fills && bytes.start <= start && end <= bytes.end {
                 inode.filled.bytes.take();
+                inode.recount_exposure();
                 inode.file.pages().change.notify_waiters();
             }
         }

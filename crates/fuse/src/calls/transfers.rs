@@ -20,10 +20,6 @@ use crate::protocol::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
 
-/// A lease may be so short that a fill keeps missing it. The fill then goes without, after this many tries, and
-/// no sooner than a node that was slow by itself would have been fenced.
-const LEASE_MISSES_MAX: u32 = 16;
-
 /// How long a read-ahead waits for a size. A thread that wants one of its pages is by then first in line for it.
 const READ_AHEAD_EFFORT_MAX: Duration = Duration::from_millis(500);
 
@@ -72,10 +68,10 @@ impl Adapter {
         if file.is_mapped() {
             self.cache.kernel.expect_dirty_pages().await;
         }
+        let _permit = self.cache.permit_pages(&self.fs, inode, length as u64).await.map_err(errno)?;
         // A busy writer could move the size before each try, so this is kept throughout, and later tries keep out truncates.
         let mut turn = self.cache.turn_to_fill(inode).await;
-        let (mut effort, mut is_retry, mut lease_misses) = (Effort::default(), false, 0);
-        let give_up = now() + self.fs.cluster().lagging_max();
+        let (mut effort, mut is_retry) = (Effort::default(), false);
         // No caller sees one fail. That unlocks its pages, and the kernel asks again for one of them.
         let is_read_ahead = length as u64 > self.cache.kernel.page_bytes();
         loop {
@@ -90,18 +86,17 @@ impl Adapter {
             // A truncate may count on the other inodes having no pages.
             let is_early = !is_retry && file.has_aliases() && file.resizing.try_lock().is_err();
             expect_wanted()?;
-            // A page outlasts its call, and without a lease the others may have passed over this node already. Only
-            // where none is to be had does the fill go on, or it would never end.
-            let cluster = self.fs.cluster();
-            let needs_lease =
-                !cluster.is_disk_slow_for_all() && (lease_misses < LEASE_MISSES_MAX || now() < give_up);
             let (is_short, is_spoilt) =
                 (data.len() < length, self.cache.would_be_spoilt(inode, &bytes, &data, arrived));
             if is_retry && self.stage.get() != Stage::Serving {
                 // Other nodes could keep moving the size, and so keep this one from leaving.
                 return Err(Errno::NOTCONN);
-            } else if needs_lease && cluster.lease_end() <= now() {
-                lease_misses += 1;
+            } else if self.fs.cluster().lease_end() <= now() {
+                // A page outlasts its call, and without a lease the others may have passed over this node already.
+                // Writes need none, so they get their turn meanwhile.
+                drop(turn);
+                self.fs.cluster().lease().await.map_err(|stopped| errno(stopped.into()))?;
+                turn = self.cache.turn_to_fill(inode).await;
             } else if is_early || inode.yields_to_alias() {
                 // The next try waits for it.
             } else if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {

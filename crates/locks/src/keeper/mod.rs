@@ -122,7 +122,8 @@ impl Keeper {
     }
 
     pub(crate) fn view_changed(&mut self, post: &mut Post, before: &Placement) {
-        let someone_went = before.members().any(|node| !post.placement.is_member(node));
+        let mut remembered = before.members().chain(before.lingering.iter().copied());
+        let someone_went = remembered.any(|node| !post.placement.is_remembered(node));
         for partition in post.placement.partitions() {
             self.review(post, partition);
             let share = &mut self.shares[partition.index()];
@@ -250,6 +251,12 @@ impl Keeper {
     pub(crate) fn pins(&mut self, post: &Post, from: NodeId, key: Key) -> Option<(Epoch, Vec<NodeId>)> {
         let (_, replica) = self.shares[post.placement.partition_of(key).index()].deciding()?;
         Some((replica.epoch, arbiter::pinners(replica.table.holdings(key), from, &post.placement).collect()))
+    }
+
+    /// The same for the lingering nodes.
+    pub(crate) fn lingering_pins(&mut self, post: &Post, key: Key) -> Option<(Epoch, Vec<NodeId>)> {
+        let (_, replica) = self.shares[post.placement.partition_of(key).index()].deciding()?;
+        Some((replica.epoch, crate::lingering::pinners(&replica.table, key, &post.placement)))
     }
 
     pub(crate) fn has_takeovers_to_begin(&self) -> bool {

@@ -31,7 +31,7 @@ impl Table {
         let mut table = Self::default();
         for row in message::decode_all(bytes) {
             let (key, node, ticket, level): Row = row?;
-            if placement.is_member(node) {
+            if placement.is_remembered(node) {
                 table.set(key, node, ticket, level);
             }
         }
@@ -82,7 +82,7 @@ impl Table {
     /// Forgets the nodes that are gone. Each keeper does this by itself, since they never return.
     pub(crate) fn sweep(&mut self, placement: &Placement) {
         self.0.retain(|_, holdings| {
-            holdings.retain(|holding| placement.is_member(holding.node));
+            holdings.retain(|holding| placement.is_remembered(holding.node));
             !holdings.is_empty()
         });
         self.0.shrink_to(2 * self.0.len());

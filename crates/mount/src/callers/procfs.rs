@@ -154,15 +154,20 @@ pub async fn has_run(thread: u32) {
     }
 }
 
-/// The same for the watchdog, which waits no longer than `until`.
-pub fn block_until_run(thread: u32, until: Instant) {
+/// The same for the watchdog.
+pub fn block_until_run(thread: u32) {
     if thread == 0 {
         return std::thread::sleep(WAIT_FOR_UNSEEN);
     }
     let (began, mut first) = (now(), None);
-    while may_have_yet_to_run(read_state(thread), began, &mut first) && now() < until {
+    while may_have_yet_to_run(read_state(thread), began, &mut first) {
         std::thread::sleep(POLL);
     }
+}
+
+/// Whether `thread` has a processor, or waits for one. It allocates nothing.
+pub fn is_runnable(thread: u32) -> bool {
+    matches!(read_state(thread), Some((b'R', _)))
 }
 
 fn may_have_yet_to_run(state: Option<(u8, [u64; 2])>, began: Instant, first_ticks: &mut Option<u64>) -> bool {

@@ -31,7 +31,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use tokio::io::Interest;
 use tokio::io::unix::AsyncFd;
-use zerocopy::IntoBytes;
+use zerocopy::{FromBytes, IntoBytes};
 
 use crate::callers::priority::{LOAN, Loan};
 use crate::callers::procfs::{self, Procfs};
@@ -41,7 +41,7 @@ use crate::device::own_calls::OwnCalls;
 use crate::device::timeouts::Timeouts;
 use crate::mountpoint::{Connection, Mountpoint};
 use crate::threads::spawn_blocking;
-use crate::watchdog::board::Board;
+use crate::watchdog::board::{Board, List};
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
 const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
@@ -81,9 +81,24 @@ impl Device {
         })
     }
 
+    /// See [`OwnCalls::call`].
+    pub async fn own_call<T: Send + 'static>(
+        &self,
+        file: Arc<OwnedFd>,
+        call: impl FnOnce(&OwnedFd) -> T + Send + 'static,
+    ) -> Option<T> {
+        self.own_calls.call(file, call).await
+    }
+
     /// The next request, or `None` once the file system is unmounted.
     pub async fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        receive(&self.fd, buffer).await
+        Ok(receive(&self.fd, buffer).await?.map(|request| self.noted(request)))
+    }
+
+    fn noted<'a>(&self, request: &'a [u8]) -> &'a [u8] {
+        _ = abi::InHeader::read_from_prefix(request)
+            .map(|(header, _)| self.board.note_request(header.unique));
+        request
     }
 
     /// The same, but `None` also if no request is waiting.
@@ -92,7 +107,7 @@ impl Device {
             match rustix::io::read(self.fd.get_ref(), &mut *buffer) {
                 Err(Errno::INTR | Errno::NOENT) => {}
                 Err(Errno::AGAIN | Errno::NODEV | Errno::CONNABORTED) => return None,
-                len => return Some(&buffer[..len.expect("a mounted device can be read")]),
+                len => return Some(self.noted(&buffer[..len.expect("a mounted device can be read")])),
             }
         }
     }
@@ -302,8 +317,13 @@ impl Kernel for Device {
         procfs::killed(thread, may_be_gone).boxed_local()
     }
 
+    fn post_pages(&self, inode: NodeId, may_be_dirtied: bool) -> Option<Posted> {
+        let list = if may_be_dirtied { List::Writable } else { List::Clean };
+        Some(Box::new(self.board.is_watched.get().then(|| self.board.post(list, inode))??))
+    }
+
     fn post(&self, inode: NodeId) -> Option<Posted> {
-        Some(Box::new(self.board.post(inode)?))
+        Some(Box::new(self.board.post(List::Open, inode)?))
     }
 
     fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted> {

@@ -177,6 +177,20 @@ impl OwnCalls {
             .map(|(_, it)| it.is_some())
     }
 
+    /// Starts any other `call`, which must use no descriptor but `file` and those that it opens. `None` if it has had no thread.
+    pub fn call<T: Send + 'static, F: FnOnce(&OwnedFd) -> T + Send + 'static>(
+        &self,
+        file: Arc<OwnedFd>,
+        call: F,
+    ) -> impl Future<Output = Option<T>> + use<T, F> {
+        let call = move |shared: &Shared| {
+            let mut outcome = None;
+            shared.call_apart(&file, |file| outcome.replace(call(file)).map(drop));
+            outcome
+        };
+        self.spawn(call).map(|(_, outcome)| outcome)
+    }
+
     fn spawn<T: Send + 'static, F: FnOnce(&Shared) -> Option<T> + Send + 'static>(
         &self,
         work: F,

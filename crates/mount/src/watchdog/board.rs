@@ -1,43 +1,54 @@
-//! What a node tells its [`watchdog`](crate::watchdog), in memory that both see: which files are open, which seeks it has
-//! answered, and that it lives.
+//! What a node tells its [`watchdog`](crate::watchdog), in memory that both see: when its lease ends, which files are open,
+//! which of them have pages, and which seeks it has answered.
 //!
 //! Only open files matter. A mapping keeps its descriptor open, and no other file can be opened without the node.
 
 #![allow(unsafe_code)]
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
-use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::{io, ptr};
 
 use allmend_env::Instant;
+use allmend_fuse::OPEN_MAX;
 use allmend_fuse::protocol::abi::NodeId;
 use rustix::mm::{MapFlags, ProtFlags, mmap_anonymous, munmap};
 
-/// One for each descriptor. The node itself would need gigabytes for more.
-const PLACES: usize = 1 << 22;
+/// One for each descriptor. No kernel has more threads than that either (`PID_MAX_LIMIT`).
+const PLACES: usize = OPEN_MAX;
 
 /// The node's side.
 pub struct Board {
     notices: SharedMemory<Notices>,
     /// For each [`List`].
-    vacant: [RefCell<Vec<usize>>; 2],
+    vacant: [RefCell<Vec<usize>>; LISTS],
+    /// Whether a watchdog has been started.
+    pub is_watched: Cell<bool>,
 }
 
 #[derive(Clone, Copy)]
-enum List {
+pub enum List {
     Open,
     Sought,
+    /// The inodes that have pages, none of which can be dirty.
+    Clean,
+    /// The other inodes that have pages.
+    Writable,
 }
+
+const LISTS: usize = 4;
 
 /// What the watchdog reads.
 pub struct Notices {
-    silent_from_nanos: AtomicU64,
+    lease_end_nanos: AtomicU64,
+    has_many_pages: AtomicBool,
+    last_request: AtomicU64,
     callers_kept_until_nanos: AtomicU64,
     /// For each [`List`].
-    lists: [Places; 2],
+    lists: [Places; LISTS],
     /// The thread of each seek.
     seekers: [AtomicU32; PLACES],
 }
@@ -48,22 +59,31 @@ struct Places {
     inodes: [AtomicU64; PLACES],
 }
 
-/// Keeps an open file or a seek on the board.
+/// Keeps an inode in a list of the board.
 pub struct Posted(Rc<Board>, List, usize);
 
 impl Board {
     pub fn new() -> io::Result<Rc<Self>> {
-        // SAFETY: it consists of integers.
-        Ok(Rc::new(Self { notices: unsafe { SharedMemory::zeroed() }?, vacant: Default::default() }))
+        // SAFETY: it consists of integers and a flag.
+        let notices = unsafe { SharedMemory::zeroed() }?;
+        Ok(Rc::new(Self { notices, vacant: Default::default(), is_watched: Cell::default() }))
     }
 
     pub fn notices(&self) -> &Notices {
         &self.notices
     }
 
-    /// Says that the node counts as silent from `moment` on, unless it has named a later one by then.
-    pub fn set_silent_from(&self, moment: Instant) {
-        self.notices.silent_from_nanos.store(moment.as_nanos(), SeqCst);
+    /// Says when the lease ends, and whether other nodes would then wait to hear that the pages are gone.
+    pub fn set_lease(&self, end: Instant, has_many_pages: bool) {
+        self.notices.has_many_pages.store(has_many_pages, SeqCst);
+        self.notices.lease_end_nanos.store(end.as_nanos(), SeqCst);
+    }
+
+    /// Notes the number of a request that the node has read.
+    pub fn note_request(&self, unique: u64) {
+        if unique > self.notices.last_request() {
+            self.notices.last_request.store(unique, Relaxed);
+        }
     }
 
     /// Says that another node may act on a call `until` then, which therefore must not fail sooner.
@@ -71,18 +91,14 @@ impl Board {
         self.notices.callers_kept_until_nanos.fetch_max(until.as_nanos(), SeqCst);
     }
 
-    /// `None` if the board is full.
-    pub fn post(self: &Rc<Self>, inode: NodeId) -> Option<Posted> {
-        self.post_in(List::Open, inode)
-    }
-
     /// Says that `thread` is about to read the size of `inode`.
     pub fn post_seek(self: &Rc<Self>, inode: NodeId, thread: u32) -> Option<Posted> {
-        self.post_in(List::Sought, inode)
+        self.post(List::Sought, inode)
             .inspect(|Posted(.., place)| self.notices.seekers[*place].store(thread, SeqCst))
     }
 
-    fn post_in(self: &Rc<Self>, list: List, inode: NodeId) -> Option<Posted> {
+    /// `None` if the list is full.
+    pub fn post(self: &Rc<Self>, list: List, inode: NodeId) -> Option<Posted> {
         let Places { used, inodes } = self.notices.list(list);
         let place = self.vacant[list as usize].borrow_mut().pop().unwrap_or(used.load(SeqCst) as usize);
         inodes.get(place)?.store(inode.0, SeqCst);
@@ -100,20 +116,33 @@ impl Drop for Posted {
 }
 
 impl Notices {
-    pub fn silent_from(&self) -> Instant {
-        Instant::ZERO + std::time::Duration::from_nanos(self.silent_from_nanos.load(SeqCst))
+    pub fn lease_end(&self) -> Instant {
+        Instant::from_nanos(self.lease_end_nanos.load(SeqCst))
+    }
+
+    /// For the watchdog of a node that has ended.
+    pub fn end_lease(&self) {
+        self.lease_end_nanos.store(0, SeqCst);
+    }
+
+    pub fn last_request(&self) -> u64 {
+        self.last_request.load(Relaxed)
+    }
+
+    pub fn has_many_pages(&self) -> bool {
+        self.has_many_pages.load(SeqCst)
     }
 
     pub fn callers_kept_until(&self) -> Instant {
         Instant::from_nanos(self.callers_kept_until_nanos.load(SeqCst))
     }
 
-    pub fn places_used(&self) -> u64 {
-        self.list(List::Open).used.load(SeqCst)
+    pub fn places_used(&self, list: List) -> u64 {
+        self.list(list).used.load(SeqCst)
     }
 
-    pub fn inode_at(&self, place: u64) -> Option<NodeId> {
-        Some(self.list(List::Open).inodes[place as usize].load(SeqCst)).filter(|id| *id != 0).map(NodeId)
+    pub fn inode_at(&self, list: List, place: u64) -> Option<NodeId> {
+        Some(self.list(list).inodes[place as usize].load(SeqCst)).filter(|id| *id != 0).map(NodeId)
     }
 
     pub fn has_seeks(&self) -> bool {

@@ -21,7 +21,8 @@ const LEVEL_MAX: u32 = 11;
 /// A drop that has not ended after this long is taken to be blocked. If it is only slow, that costs a process.
 const BLOCKED_AFTER: Duration = Duration::from_millis(2);
 
-/// For all the files of one sweep. It takes about one for each busy page.
+/// For all the files of one sweep. It takes about one for each busy page. The pages that are left over stay,
+/// and so does the drop that was blocked first, which keeps the sweep from counting as done.
 const PROCESSES_MAX: u64 = 1024;
 
 /// The range to be dropped next. The pages from `end` on are done, or busy.
@@ -72,7 +73,13 @@ pub fn comb(processes: &AtomicU64, drop: impl Fn(Range<u64>)) {
             return;
         }
         // SAFETY: this process has one thread.
-        if start.is_some() && unsafe { libc::fork() } == 0 {
+        let child = start.map(|_| unsafe { libc::fork() });
+        if child == Some(-1) {
+            // Without a child the range would pass for blocked.
+            processes.fetch_sub(1, SeqCst);
+            std::thread::sleep(BLOCKED_AFTER);
+            continue;
+        } else if child == Some(0) {
             while let Some(cursor) = start.filter(|cursor| cursor.end > 0) {
                 drop(cursor.pages());
                 start = cursor.move_to(cursor.after_drop(), &shared);

@@ -1,0 +1,101 @@
+//! Dead nodes whose kernels may still show pages of files.
+//!
+//! A mapping heeds no timeout, and to drop gigabytes of pages takes longer than a recovery. So the view lists such a
+//! node as *lingering*, from before it expires until its pages are gone. Its recovery goes on, and its slot and its locks
+//! go to others. It is for the file system to leave the contents of its files alone meanwhile.
+//!
+//! The pages are gone when the node's watchdog says so. If that cannot be heard, they are *assumed* gone after the time
+//! that the node's last heartbeat states.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, net, now, reached, sleep, sleep_until, timeout};
+use allmend_format::NodeId;
+use allmend_format::slot::{Terms, WatchdogContact};
+use allmend_format::view::{LINGERING_MAX, Roster};
+use tokio::io::AsyncReadExt;
+
+use crate::liveness::registrant::Registrant;
+use crate::liveness::terms::{LONGEST, drop_time_of, lease_of, with_margin};
+use crate::{Result, Timing};
+
+/// The pause between two questions to a watchdog.
+const ASKING_PAUSE: Duration = Duration::from_millis(20);
+
+/// How long one question may take. The machine may be without its network for a while.
+const QUESTION_MAX: Duration = Duration::from_secs(1);
+
+/// Lists `dead` as lingering if its last heartbeat, which was first `seen` then, has `terms` that call for it. It is
+/// fenced and its lease is out, but it has not expired yet.
+pub(crate) async fn begin(me: &Registrant, dead: NodeId, terms: Terms, seen: Instant) -> Result<()> {
+    if terms.drop_ms == 0 {
+        return Ok(());
+    }
+    let gone_at = seen + with_margin(lease_of(terms) + drop_time_of(terms));
+    let is_due =
+        |roster: &Roster| now() < gone_at && !roster.is_over(dead) && !roster.head.lingering.contains(&dead);
+    let list = |roster: &mut Roster| {
+        if is_due(roster) && roster.head.lingering.len() < LINGERING_MAX {
+            roster.head.lingering.push(dead);
+        }
+    };
+    loop {
+        me.views.edit(list).await?;
+        if !is_due(&me.views.roster()) {
+            break;
+        }
+        reached("a recovery waited for room among the lingering nodes");
+        me.next_tick().await;
+    }
+    let me = me.this.upgrade().expect("it is in use");
+    me.spawn(me.clone(), async move |me| outlast(&me, dead, gone_at, terms.watchdog).await);
+    Ok(())
+}
+
+/// Sees that no node is listed for ever if its recoverer has died. Runs for as long as the member does.
+///
+/// The terms are lost once the slot has another tenant, so this allows the longest that they can have been.
+pub(crate) async fn end_the_abandoned(me: Rc<Registrant>) {
+    let mut known = BTreeSet::new();
+    loop {
+        me.views.wait_for(|roster| roster.head.lingering.iter().any(|dead| !known.contains(dead))).await;
+        let listed = BTreeSet::from_iter(me.views.roster().head.lingering.iter().copied());
+        let gone_at = now() + with_margin(drop_time_of(LONGEST));
+        for &dead in listed.difference(&known) {
+            me.spawn(me.clone(), async move |me| outlast(&me, dead, gone_at, None).await);
+        }
+        known = listed;
+    }
+}
+
+/// Takes `dead` off the list when its `watchdog` says so, or at `gone_at`.
+async fn outlast(me: &Registrant, dead: NodeId, gone_at: Instant, watchdog: Option<WatchdogContact>) {
+    let why = tokio::select! {
+        biased;
+        () = me.views.wait_for(|roster| !roster.head.lingering.contains(&dead)) => return,
+        () = hear_from(me, watchdog) => "its watchdog has dropped them",
+        () = sleep_until(gone_at) => "its watchdog cannot be heard, but has had the time to drop them",
+    };
+    let strike = |roster: &mut Roster| roster.head.lingering.retain(|node| *node != dead);
+    while me.views.edit(strike).await.is_err() {
+        sleep(Timing::LEASE).await;
+    }
+    tracing::info!("the files whose pages node {dead} had can be changed again: {why}");
+}
+
+/// Returns once `watchdog` has said that the pages are gone.
+async fn hear_from(me: &Registrant, watchdog: Option<WatchdogContact>) {
+    let Some(WatchdogContact { address, token }) = watchdog else { return std::future::pending().await };
+    let own =
+        me.terms.watchdog.get().map(|own| own.address.ip()).filter(|ip| ip.is_ipv4() == address.is_ipv4());
+    let ask = async || {
+        let mut answer = [0; _];
+        net::connect(address, own).await.ok()?.read_exact(&mut answer).await.ok()?;
+        Some(answer)
+    };
+    while timeout(QUESTION_MAX, ask()).await.ok().flatten() != Some(token) {
+        sleep(ASKING_PAUSE).await;
+    }
+}

@@ -1,0 +1,170 @@
+//! The terms that each heartbeat states: how long its lease is, and how long the kernel's pages may outlast that.
+//!
+//! The others go by the one heartbeat that stands on the disk, and the node cannot know whether the one in flight has
+//! landed. So **a heartbeat never states less than the node may still be relying on,** and the node relies on more only
+//! once a heartbeat that states it has succeeded.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use allmend_env::Instant;
+use allmend_format::slot::{Terms, WatchdogContact};
+use tokio::sync::Notify;
+
+use crate::Timing;
+
+/// A lease must last until the next heartbeat has returned, which is two of the disk's round trips after its own was
+/// sent. The rest is slack.
+const LEASE_PER_LATENCY: u32 = 4;
+
+/// How many heartbeats the disk's latency is judged by.
+const LATENCIES: usize = 8;
+
+/// Stated on top of the drop time, so that a program which is reading pages in seldom waits for a heartbeat.
+const DROP_TIME_AHEAD: Duration = Duration::from_millis(500);
+
+/// What must be assumed of a heartbeat that cannot be read.
+pub(crate) const LONGEST: Terms =
+    Terms { lease_ms: whole_ms(Timing::LEASE_MAX), drop_ms: whole_ms(Timing::DROP_TIME_MAX), watchdog: None };
+
+/// What this node has stated, and what it needs to.
+#[derive(Default)]
+pub(crate) struct OwnTerms {
+    /// How long the last heartbeats took, newest first.
+    latencies: Cell<[Duration; LATENCIES]>,
+    /// The latest end of any lease that a heartbeat has been sent for.
+    lease_until: Cell<Instant>,
+    /// How long it would take to drop the kernel's pages now.
+    drop_time: Cell<Duration>,
+    /// The least that the disk may be saying of that.
+    stated_drop_ms: Cell<u16>,
+    pub watchdog: Cell<Option<WatchdogContact>>,
+    /// Signalled when the next heartbeat is wanted at once.
+    pub hurry: Notify,
+    confirmation: Notify,
+}
+
+impl OwnTerms {
+    /// The terms of a heartbeat that is being `sent`, and the end of the lease that it will give.
+    pub fn state(&self, sent: Instant) -> (Terms, Instant) {
+        let mut latencies = self.latencies.get();
+        latencies.sort();
+        // The worst is left out, since a single stall says nothing of the next heartbeat.
+        let length = (latencies[LATENCIES - 2] * LEASE_PER_LATENCY).clamp(Timing::LEASE, Timing::LEASE_MAX);
+        self.lease_until.update(|until| until.max(sent + length));
+        let lease_ms = whole_ms(self.lease_until.get() - sent);
+
+        let drop_ms = match self.time_to_state() {
+            Duration::ZERO => 0,
+            time => whole_ms(Timing::DROP_TIME_MAX.min(time + DROP_TIME_AHEAD)),
+        };
+        self.stated_drop_ms.update(|stated| stated.min(drop_ms));
+        (Terms { lease_ms, drop_ms, watchdog: self.watchdog.get() }, self.lease_until.get())
+    }
+
+    /// Notes that the heartbeat with these `terms` has succeeded, and how long it `took`.
+    pub fn confirm(&self, terms: Terms, took: Duration) {
+        let mut latencies = self.latencies.get();
+        latencies.rotate_right(1);
+        latencies[0] = took;
+        self.latencies.set(latencies);
+        self.stated_drop_ms.set(terms.drop_ms);
+        self.confirmation.notify_waiters();
+    }
+
+    pub fn drop_time(&self) -> Duration {
+        self.drop_time.get()
+    }
+
+    pub fn set_drop_time(&self, time: Duration) {
+        self.drop_time.set(time);
+    }
+
+    /// Whether the others would wait for the drop time, whichever heartbeat they found.
+    pub fn is_drop_time_stated(&self) -> bool {
+        self.time_to_state() <= from_ms(self.stated_drop_ms.get())
+    }
+
+    fn time_to_state(&self) -> Duration {
+        match self.drop_time.get() {
+            time if time <= Timing::DROP_TIME_FREE => Duration::ZERO,
+            time => Timing::DROP_TIME_MAX.min(time * Timing::DROP_SLACK),
+        }
+    }
+
+    /// Has a heartbeat sent at once, and returns when one has succeeded.
+    pub async fn restate(&self) {
+        self.hurry.notify_one();
+        self.confirmation.notified().await;
+    }
+}
+
+/// The lease that `terms` state.
+pub(crate) fn lease_of(terms: Terms) -> Duration {
+    if terms.lease_ms == 0 { Timing::LEASE } else { from_ms(terms.lease_ms) }
+}
+
+/// The time that they state for dropping pages.
+pub(crate) fn drop_time_of(terms: Terms) -> Duration {
+    from_ms(terms.drop_ms)
+}
+
+/// How long another node waits, to be sure that `length` has passed on the writer's clock. The margin covers the
+/// clocks' rates over a usual lease, and each further second adds twice the 2% by which they may differ.
+pub(crate) fn with_margin(length: Duration) -> Duration {
+    length + Timing::LEASE_MARGIN + length.saturating_sub(Timing::LEASE) / 25
+}
+
+const fn whole_ms(time: Duration) -> u16 {
+    let ms = time.as_nanos().div_ceil(1_000_000);
+    assert!(ms <= u16::MAX as u128, "all terms are bounded");
+    ms as u16
+}
+
+fn from_ms(ms: u16) -> Duration {
+    Duration::from_millis(ms.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The lease that is stated `at` that time, in a heartbeat which then `takes` so long.
+    fn beat(own: &OwnTerms, at_ms: u16, takes_ms: u16) -> u16 {
+        let (terms, _) = own.state(Instant::ZERO + from_ms(at_ms));
+        own.confirm(terms, from_ms(takes_ms));
+        terms.lease_ms
+    }
+
+    #[test]
+    fn one_stall_does_not_lengthen_the_lease_but_a_second_does() {
+        let own = OwnTerms::default();
+        let leases = [(0, 5000), (5000, 1), (5100, 600), (5700, 1)].map(|(at, takes)| beat(&own, at, takes));
+        assert_eq!(leases, [500, 500, 500, 2400]);
+    }
+
+    #[test]
+    fn a_lease_gets_shorter_only_as_fast_as_the_longer_one_runs_out() {
+        let own = OwnTerms::default();
+        beat(&own, 0, 1000);
+        beat(&own, 1000, 1000);
+        let ends = Vec::from_iter((2000..8000).step_by(100).map(|at| at + beat(&own, at, 1)));
+        assert!(ends.is_sorted(), "{ends:?}");
+        assert_eq!((ends[0], ends[ends.len() - 1]), (6000, 8400));
+    }
+
+    #[test]
+    fn a_drop_time_counts_from_its_confirmation_until_a_shorter_one_is_sent() {
+        let own = OwnTerms::default();
+        own.set_drop_time(Duration::from_secs(2));
+        let (terms, _) = own.state(Instant::ZERO);
+        assert!(!own.is_drop_time_stated());
+        own.confirm(terms, Duration::ZERO);
+        assert!(own.is_drop_time_stated());
+
+        own.set_drop_time(Duration::ZERO);
+        own.state(Instant::ZERO);
+        own.set_drop_time(Duration::from_secs(2));
+        assert!(!own.is_drop_time_stated());
+    }
+}

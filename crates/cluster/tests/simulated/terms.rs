@@ -1,0 +1,158 @@
+//! What a heartbeat states is waited out: a longer lease, and the time to drop pages.
+//!
+//! Every member also checks all the while that nobody is void or expires within its lease.
+
+use std::net::SocketAddr;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_cluster::Standing::Void;
+use allmend_cluster::Timing;
+use allmend_disk::Faults;
+use allmend_env::net::Listener;
+use allmend_env::sim::{self, Host};
+use allmend_env::{random, sleep};
+use allmend_format::NodeId;
+use allmend_format::slot::WatchdogContact;
+use allmend_format::view::LINGERING_MAX;
+use tokio::io::AsyncWriteExt;
+
+use crate::farm::{Farm, ms, pick, simulate, until};
+
+/// Has that node reckon with so long a drop `time`, and state that.
+async fn map_pages(farm: &Farm, index: usize, time: Duration) -> NodeId {
+    let node = farm.node(index);
+    node.set_drop_time(time);
+    until("it is stated", || node.is_drop_time_stated()).await;
+    node.me()
+}
+
+fn lingers(farm: &Farm, node: NodeId) -> bool {
+    farm.members().into_iter().all(|index| farm.node(index).view().lingering.contains(&node))
+}
+
+async fn slow_farm(latency_ms: u32) -> Rc<Farm> {
+    let farm = Farm::start(8, 3).await;
+    farm.disk.set_faults(Faults { latency_us: latency_ms * 1000, ..Faults::default() });
+    sleep(ms(10_000 + random() % 2000)).await;
+    farm
+}
+
+#[test]
+fn on_a_slow_disk_a_node_comes_to_have_a_lease_without_a_gap() {
+    simulate(8, async || {
+        let farm = slow_farm(pick(&[300, 600, 2000])).await;
+        for _ in 0..200 {
+            assert!(farm.node(0).lease_end() > farm.host(0).now());
+            sleep(ms(50)).await;
+        }
+    });
+}
+
+#[test]
+fn a_long_lease_is_waited_out_though_the_disk_has_become_fast_again() {
+    simulate(24, async || {
+        let farm = slow_farm(pick(&[600, 2000])).await;
+        let silent = farm.node(2).me();
+        farm.disk.set_faults(Faults::default());
+        sleep(ms(random() % 4000)).await;
+        pick(&[Host::kill, Host::pause, Host::power_off])(farm.host(2));
+        until("it is gone", || farm.node(0).view().standing(silent).is_none()).await;
+    });
+}
+
+#[test]
+fn a_silent_node_is_void_as_soon_as_ever_once_a_slow_spell_has_passed() {
+    simulate(4, async || {
+        let farm = slow_farm(2000).await;
+        let silent = farm.node(2).me();
+        farm.disk.set_faults(Faults::default());
+        sleep(ms(15_000)).await;
+        farm.host(2).pause();
+        assert!(until("it is void", || farm.all_see(silent, Some(Void))).await < ms(1000));
+    });
+}
+
+#[test]
+fn a_node_with_many_pages_is_recovered_at_once_and_lingers_for_as_long_as_it_has_stated() {
+    simulate(8, async || {
+        let farm = Farm::start(3, 3).await;
+        let (dead, began) = (map_pages(&farm, 2, ms(8000) / Timing::DROP_SLACK).await, sim::elapsed());
+        farm.host(2).kill();
+        assert!(until("it is gone", || farm.all_see(dead, None)).await < ms(1000));
+        assert_eq!(farm.mount(2).joined().await.unwrap().me().slot, dead.slot);
+        until("its pages are gone", || !lingers(&farm, dead)).await;
+        assert!((ms(8500)..ms(10_000)).contains(&(sim::elapsed() - began)));
+    });
+}
+
+#[test]
+fn a_node_that_has_few_pages_left_does_not_linger() {
+    simulate(4, async || {
+        let farm = Farm::start(3, 3).await;
+        map_pages(&farm, 2, ms(8000) / Timing::DROP_SLACK).await;
+        let dead = map_pages(&farm, 2, Timing::DROP_TIME_FREE).await;
+        sleep(ms(200)).await;
+        farm.host(2).kill();
+        until("it is gone", || farm.all_see(dead, None)).await;
+        assert_eq!(farm.node(0).view().lingering, []);
+    });
+}
+
+#[test]
+fn only_the_word_of_its_own_watchdog_ends_the_lingering_sooner() {
+    simulate(4, async || {
+        let farm = Farm::start(3, 3).await;
+        let contact = WatchdogContact { address: SocketAddr::new(farm.node(2).ip(), 99), token: [7; _] };
+        farm.node(2).set_watchdog(contact);
+        let (dead, began) = (map_pages(&farm, 2, ms(15_000)).await, sim::elapsed());
+        farm.host(2).kill();
+        until("it lingers", || lingers(&farm, dead)).await;
+        farm.host(2).spawn(async move {
+            let listener = Listener::bind(contact.address).await.unwrap();
+            loop {
+                let (mut asker, _) = listener.accept().await;
+                let word = if sim::elapsed() < began + ms(3000) { [0; _] } else { contact.token };
+                _ = asker.write_all(&word).await;
+            }
+        });
+        until("its pages are gone", || !lingers(&farm, dead)).await;
+        assert!((ms(3000)..ms(3200)).contains(&(sim::elapsed() - began)));
+    });
+}
+
+#[test]
+fn the_lingering_outlasts_its_recoverer_and_still_ends() {
+    simulate(4, async || {
+        let farm = Farm::start(3, 2).await;
+        let (dead, began) = (map_pages(&farm, 1, ms(8000) / Timing::DROP_SLACK).await, sim::elapsed());
+        farm.host(1).kill();
+        until("it is gone", || farm.all_see(dead, None)).await;
+        farm.host(0).kill();
+        farm.mount(2).joined().await.unwrap();
+        until("its pages are gone", || !lingers(&farm, dead)).await;
+        assert!(sim::elapsed() - began > ms(8500));
+    });
+}
+
+#[test]
+fn a_node_that_finds_no_room_among_the_lingering_does_not_expire_before_its_pages_are_gone() {
+    const DEAD: usize = LINGERING_MAX + 2;
+    simulate(1, async || {
+        let farm = Farm::format(64).await;
+        farm.chatter.set(None);
+        farm.mount_all(0..=DEAD).await;
+        let dead = futures::future::join_all(
+            (0..DEAD).map(|index| map_pages(&farm, index, ms(8000) / Timing::DROP_SLACK)),
+        )
+        .await;
+        let began = sim::elapsed();
+        (0..DEAD).for_each(|index| farm.host(index).kill());
+        sleep(ms(8000)).await;
+        let view = farm.node(DEAD).view();
+        assert_eq!((view.lingering.len(), view.members.len()), (LINGERING_MAX, 3));
+        assert!(view.members.iter().all(|member| member.standing != allmend_cluster::Standing::Expired));
+        until("all are gone", || dead.iter().all(|it| farm.all_see(*it, None) && !lingers(&farm, *it))).await;
+        assert!(sim::elapsed() - began < ms(12_000));
+    });
+}

@@ -1,0 +1,26 @@
+//! The pins of nodes that are dead, but whose kernels may still show pages.
+//!
+//! While the view lists a node as lingering, the tables keep its rows. They block no request, and count for nothing but
+//! [`Locks::lingering_pinners`](crate::Locks::lingering_pinners). A table that is rebuilt cannot have them, since the
+//! dead report nothing. It gets one row for each such node instead, which stands for every key of its partition.
+
+use allmend_format::NodeId;
+use bytes::Bytes;
+
+use crate::keeper::Table;
+use crate::key::{Key, Level};
+use crate::message::Ticket;
+use crate::placement::Placement;
+
+const EVERY_KEY: Key = Key { space: u8::MAX, id: u64::MAX, serial: u32::MAX, born: None };
+
+/// The rows that end a rebuilt table. Each node that has not reported is gone from `placement`.
+pub(crate) fn rows_for_lost_pins(placement: &Placement) -> Bytes {
+    Table::encode(placement.lingering.iter().map(|node| (EVERY_KEY, *node, Ticket::BIRTH, Level::Pinned)))
+}
+
+/// The lingering nodes that may have had `key` pinned.
+pub(crate) fn pinners(table: &Table, key: Key, placement: &Placement) -> Vec<NodeId> {
+    let is_listed = |node: &NodeId| [key, EVERY_KEY].iter().any(|key| table.holding(*key, *node).is_some());
+    placement.lingering.iter().copied().filter(is_listed).collect()
+}

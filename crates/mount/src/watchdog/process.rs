@@ -1,0 +1,284 @@
+//! The life of the [`watchdog`](crate::watchdog)'s process, from its fork to its exit.
+//!
+//! It is forked from a process with threads, so it makes only plain system calls, and allocates nothing.
+
+#![allow(unsafe_code)]
+
+use std::cell::Cell;
+use std::io::Write;
+use std::net::TcpListener;
+use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+use std::{mem, ptr, thread};
+
+use allmend_cluster::Timing;
+use allmend_env::{Instant, now};
+use allmend_fuse::WAIT_FOR_UNSEEN;
+use allmend_fuse::protocol::abi::NodeId;
+
+use crate::callers::procfs::block_until_run;
+use crate::watchdog::board::{List, Notices, SharedMemory};
+use crate::watchdog::combing::comb;
+use crate::watchdog::gate::Gate;
+use crate::watchdog::messages::Messenger;
+use crate::watchdog::sweep::{STEP, Sweep};
+
+/// Those that cannot be dirty come first, since the others can use up the sweepers.
+const WITH_PAGES: &[List] = &[List::Clean, List::Writable];
+
+/// How often the board is looked at while the node has no lease, once its pages are gone.
+const SILENT_POLL: Duration = Duration::from_millis(20);
+
+/// How long requests are failed after a kill. To end the connection fails those under way with another error than
+/// `ENOTCONN`, and whoever has just reaped the node should not get that.
+const REFUSING: Duration = Duration::from_millis(1500);
+
+/// Sweepers that all sleep for this long, though requests are being failed, need the connection to end.
+const STUCK_AFTER: Duration = Duration::from_secs(5);
+
+/// Before Linux 6.9 the requests that the node had read are not sent again, so their numbers are tried, newest first, this
+/// many at each step. The first step covers a request that it had not noted yet.
+const NUMBERS_AT_ONCE: u64 = 1 << 14;
+
+const ANSWERS_AT_ONCE: usize = 64;
+
+/// What the process has of its node.
+pub struct Watch<'a> {
+    pub node: libc::pid_t,
+    pub notices: &'a Notices,
+    pub kernel: Messenger<'a>,
+    pub abort: BorrowedFd<'a>,
+    /// `None` too once this process has closed it.
+    pub gate: Cell<Option<&'a Gate>>,
+    /// Where other nodes ask whether the pages are gone, and the answer that means yes.
+    pub listener: Option<(&'a TcpListener, [u8; 16])>,
+    pub has_answered: Cell<bool>,
+    /// As in [`Options`](crate::Options).
+    pub oldest_kernel: bool,
+}
+
+impl Watch<'_> {
+    /// Closes every descriptor but its own, with `ready` last, and then watches.
+    pub fn run(&self, ready: RawFd) -> ! {
+        self.set_up_process(ready);
+        let was_killed = self.watch_lease(|pause| {
+            // SAFETY: a plain system call.
+            let is_orphan = unsafe { libc::getppid() } != self.node;
+            let signal = await_signal(&[has_ended(), died()], if is_orphan { Duration::ZERO } else { pause });
+            (is_orphan || signal.is_some()).then_some(signal != Some(has_ended()))
+        });
+        self.notices.end_lease();
+        self.watch_lease(|pause| {
+            let left = self.notices.callers_kept_until().saturating_duration_since(now());
+            thread::sleep(left.min(pause));
+            left.is_zero().then_some(())
+        });
+        self.wind_up(was_killed);
+        // SAFETY: it ends the process.
+        unsafe { libc::_exit(0) }
+    }
+
+    fn set_up_process(&self, ready: RawFd) {
+        // SAFETY: plain system calls on memory of this frame. `ready` is never used again.
+        unsafe {
+            let mut all: libc::sigset_t = mem::zeroed();
+            libc::sigfillset(&mut all);
+            libc::sigprocmask(libc::SIG_SETMASK, &all, ptr::null_mut());
+            libc::signal(libc::SIGCHLD, libc::SIG_IGN);
+            // A signal for the node's whole process group must not take us along.
+            libc::setsid();
+            libc::prctl(libc::PR_SET_NAME, c"fuse-watchdog".as_ptr());
+            libc::prctl(libc::PR_SET_PDEATHSIG, died());
+            // Other nodes count on its speed, however busy the machine. Only root may ask for this.
+            libc::setpriority(libc::PRIO_PROCESS, 0, -20);
+            self.close_all_but([self.abort.as_raw_fd(), self.kernel.0.as_raw_fd(), ready].map(Some));
+            crate::mountpoint::hold_namespace();
+            libc::close(ready);
+        }
+    }
+
+    /// Closes every descriptor but the gate, the listener and these. The rest must never be used again.
+    fn close_all_but(&self, [a, b, c]: [Option<RawFd>; 3]) {
+        let gate = self.gate.get().map(|gate| gate.0.as_raw_fd());
+        let mut kept =
+            [a, b, c, gate, self.listener.map(|(listener, _)| listener.as_raw_fd()), Some(RawFd::MAX)];
+        kept.sort_unstable();
+        let mut first = 0;
+        for fd in kept.into_iter().flatten() {
+            if first < fd {
+                // SAFETY: this process exits without dropping any owner of a descriptor.
+                unsafe { libc::syscall(libc::SYS_close_range, first, fd - 1, 0) };
+            }
+            first = fd.saturating_add(1);
+        }
+    }
+
+    /// Shuts the gate and drops the pages whenever the lease is out, until `wait` has a result. That is told how long it may take.
+    fn watch_lease<T>(&self, wait: impl Fn(Duration) -> Option<T>) -> T {
+        let (drop_pages, fork) = (|inode| self.kernel.drop_pages(inode), || self.fork());
+        let (mut lapse, mut pause) = (None::<(Instant, _, _)>, Duration::ZERO);
+        loop {
+            if let Some(result) = wait(pause) {
+                return result;
+            }
+            let end = self.notices.lease_end();
+            lapse.take_if(|(since, ..)| *since != end);
+            pause = end.saturating_duration_since(now());
+            if !pause.is_zero() {
+                self.answer(false);
+                // The node may cut it short.
+                pause = pause.min(Timing::LEASE);
+                continue;
+            }
+            // Each time, since the node may have been about to open it.
+            self.gate.get().inspect(|gate| gate.shut());
+            let (_, sweep, combers) = lapse.get_or_insert_with(|| {
+                // SAFETY: zero is a valid counter.
+                (end, Sweep::new(self.notices, WITH_PAGES, &drop_pages, &fork), unsafe {
+                    SharedMemory::zeroed()
+                })
+            });
+            sweep.advance(|inode| combers.iter().for_each(|combers| self.comb_file(inode, combers)));
+            self.answer(sweep.is_done() && self.notices.lease_end() == end);
+            pause = if sweep.is_done() || sweep.asleep_for() > Timing::LEASE { SILENT_POLL } else { STEP };
+        }
+    }
+
+    /// Leaves the kernel nothing to answer by itself, and ends the connection.
+    fn wind_up(&self, was_killed: bool) {
+        let Self { notices, kernel, .. } = *self;
+        self.gate.get().inspect(|gate| gate.shut());
+        let has_all_requests = !self.oldest_kernel && kernel.resend_requests();
+        let unseen_until = now() + WAIT_FOR_UNSEEN;
+        let (drop_pages, fork) = (|inode| kernel.drop_pages(inode), || self.fork());
+        // In this order, or the last page would show zeros past the true end, and a seek the size that hides it.
+        let hide_end = |inode| {
+            let is_heard = kernel.drop_pages(inode);
+            notices.outlast_seeks(inode, |thread| match thread {
+                // One wait does for all of these, of which the board can have thousands.
+                0 => thread::sleep(unseen_until.saturating_duration_since(now())),
+                _ => block_until_run(thread),
+            });
+            kernel.hide_end(inode);
+            is_heard
+        };
+        let mut sweeps = [
+            Sweep::new(notices, WITH_PAGES, &drop_pages, &fork),
+            Sweep::new(notices, &[List::Open], &hide_end, &fork),
+        ];
+        self.complete(&mut sweeps, has_all_requests);
+        let [pages, ends] = &sweeps;
+        if ends.is_done() {
+            // Every read now sends a request, and so fails with `ENOTCONN` like any other call.
+            self.close_gate();
+        }
+        let until = now() + REFUSING;
+        while has_all_requests && was_killed && now() < until && kernel.refuse_requests(SILENT_POLL) {
+            self.answer(pages.is_done());
+        }
+        _ = rustix::io::write(self.abort, b"1");
+        self.stay_behind(pages);
+    }
+
+    /// Fails requests until the `sweeps` are done, or have begun every file and are stuck. The first drops the pages.
+    fn complete(&self, sweeps: &mut [Sweep; 2], has_all_requests: bool) {
+        let is_over = |sweep: &Sweep| {
+            sweep.is_done()
+                || sweep.asleep_for() >= STUCK_AFTER
+                    && !sweep.has_files_waiting()
+                    && !self.notices.has_seeks()
+        };
+        let mut tried_from = if has_all_requests { 0 } else { self.notices.last_request() + NUMBERS_AT_ONCE };
+        while !sweeps.iter().all(is_over) {
+            let numbers = tried_from.saturating_sub(NUMBERS_AT_ONCE)..tried_from;
+            tried_from = numbers.start;
+            self.kernel.refuse_read_requests(numbers);
+            for sweep in sweeps.iter_mut() {
+                sweep.advance(|_| {});
+                if sweep.has_files_waiting() && sweep.asleep_for() > SILENT_POLL {
+                    sweep.forget_sweepers();
+                }
+            }
+            if !self.kernel.refuse_requests(STEP) {
+                return;
+            }
+            self.answer(sweeps[0].is_done());
+        }
+    }
+
+    /// Leaves a child to do what may outlast the connection, since the node waits for this process. `SIGTERM` ends it.
+    ///
+    /// It tells a recoverer that has yet to ask. And if some file's end could not be hidden, it keeps the gate shut and fails
+    /// the reads, for as long as the kernel has the file system.
+    fn stay_behind(&self, pages: &Sweep) {
+        let until = now() + Timing::DROP_TIME_MAX;
+        let is_needed = || {
+            self.gate.get().is_some_and(Gate::is_needed)
+                || self.notices.has_many_pages() && !self.has_answered.get() && now() < until
+        };
+        // SAFETY: this process has one thread.
+        if is_needed() && unsafe { libc::fork() } == 0 {
+            // It must not itself keep the file system.
+            self.close_all_but([None; _]);
+            _ = rustix::process::chdir(c"/");
+            while is_needed() && await_signal(&[libc::SIGTERM], SILENT_POLL).is_none() {
+                self.answer(pages.is_done());
+                self.gate.get().inspect(|gate| gate.deny_reads());
+            }
+        }
+    }
+
+    /// Tells those who are asking whether the pages `are_gone`.
+    fn answer(&self, are_gone: bool) {
+        let Some((listener, token)) = self.listener else { return };
+        for mut asker in listener.incoming().map_while(Result::ok).take(ANSWERS_AT_ONCE) {
+            self.has_answered.set(are_gone && asker.write_all(&token).is_ok());
+        }
+    }
+
+    /// Starts to [comb](crate::watchdog::combing) the rest of a file whose drop is blocked.
+    fn comb_file(&self, inode: NodeId, processes: &AtomicU64) {
+        if self.fork() == 0 {
+            comb(processes, |pages| _ = self.kernel.drop_some_pages(inode, pages));
+            // SAFETY: it ends the process.
+            unsafe { libc::_exit(0) }
+        }
+    }
+
+    /// Makes a child that may block for long, and so must not keep the gate.
+    fn fork(&self) -> libc::pid_t {
+        // SAFETY: this process has one thread.
+        let child = unsafe { libc::fork() };
+        if child == 0 {
+            self.close_gate();
+        }
+        child
+    }
+
+    fn close_gate(&self) {
+        // SAFETY: this process never drops the gate, and no longer has a way to it.
+        self.gate.take().inspect(|gate| _ = unsafe { libc::close(gate.0.as_raw_fd()) });
+    }
+}
+
+/// The signal by which a node says that it has ended.
+pub fn has_ended() -> libc::c_int {
+    libc::SIGRTMAX()
+}
+
+/// The one by which the kernel says so.
+fn died() -> libc::c_int {
+    libc::SIGRTMAX() - 1
+}
+
+/// Takes one of these blocked `signals`, if it comes within `limit`.
+fn await_signal(signals: &[libc::c_int], limit: Duration) -> Option<libc::c_int> {
+    let limit = libc::timespec { tv_sec: limit.as_secs() as _, tv_nsec: limit.subsec_nanos() as _ };
+    // SAFETY: plain system calls on memory of this frame.
+    unsafe {
+        let mut awaited: libc::sigset_t = mem::zeroed();
+        signals.iter().for_each(|signal| _ = libc::sigaddset(&mut awaited, *signal));
+        Some(libc::sigtimedwait(&awaited, ptr::null_mut(), &limit)).filter(|signal| *signal > 0)
+    }
+}

@@ -1,0 +1,44 @@
+# The read gate
+
+## The problem
+
+At a file's end, `sendfile`, `splice` and asynchronous reads send no request. On a paused node they found the old end, also after the fence. To raise the size makes them ask, but
+[killed appenders](../bugs/a-hidden-end-killed-appenders.md) on a node that came back. On a dead node the size is raised, and [a seek could see that](../bugs/a-seek-found-the-hidden-end.md).
+The watchdog had to choose between the two wrong answers, and gave the seek 10 s.
+
+## The design
+
+Every read asks fanotify first (`rw_verify_area`). The file system has a `FAN_ACCESS_PERM` mark, and each mount has one that ignores it. The watchdog flushes the mounts' marks when the lease ends.
+A read that is held up has the node mark its mount again, once it has a lease. So a container's new mount needs nothing special, and neither does the end of a pause.
+
+- One mark with both masks would cover all mounts. But to take the ignoring away names a path, and the check of that path's permissions asks the paused node. Only a flush names none.
+- The mark must be there before the first `open`, since newer kernels decide then whether a file is ever asked about. So programs' requests are held back while it is made.
+  Its own check of the root is answered without the root's lock, which a dead node may hold.
+- To hand over an event the kernel opens its file, and fails the read if it cannot. So a thread of the node takes the events, whose opens are answered at once, also for a file that has been removed.
+
+## On a dead mount
+
+The gate could stay shut for good, and then neither the size of 2^62 nor the seeks on the board would be needed. But fanotify cannot tell a `read` from a `sendfile`, and fails both with `EPERM`.
+It has no way to give `ENOTCONN`, which is what a fenced node's mount is promised to give for every call, and how scripts know a dead mount.
+
+So the gate stays shut only until the sizes are raised. That is enough to end the choice: seeks are now waited for without a limit, and reads wait with them.
+It stays shut for good only where the sizes cannot be raised, as after `umount -f`. There `EPERM` takes the place of a wrong answer.
+
+## Cost
+
+The caller's processor time, on two mounts of one release build, of which one had the marks. Medians of 201 alternating rounds, with caller and node on one core:
+
+| | without | with |
+|---|--:|--:|
+| `sendfile` at the end, which sends no request | 265 ns | 400 ns |
+| `pread` of 4 KiB | 3,930 ns | 4,010 ns |
+| `open` and `close` | 12,200 ns | 10,400 ns |
+
+So a read costs about 0.1 µs more. That is little beside a request, but will show once reads are served from the page cache. What the marks add to an `open` is lost in the difference between the two nodes.
+
+Each node takes one of root's 128 fanotify groups, and does without the gate if none is left. By reading: if a program holds a write lease (`F_SETLEASE`) on the file of a read that is held up,
+the kernel's open breaks that lease, and the read gets `EPERM`.
+
+## Test
+
+`tests/coherence/silent_kernel.rs`.
