@@ -16,10 +16,11 @@ use std::cell::RefCell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use allmend_fs::WriteAt;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 
-use super::Adapter;
+use super::{Adapter, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::kernel::Buffer;
 
@@ -41,8 +42,6 @@ pub struct Pins {
     safe_threads: RefCell<FxHashSet<u32>>,
     /// How many reads of each thread have been sent back in a row.
     repeats: RefCell<FxHashMap<u32, u32>>,
-    /// How many drops there had been at each thread's last read.
-    drops: RefCell<FxHashMap<u32, u64>>,
 }
 
 impl Pins {
@@ -99,8 +98,6 @@ impl Adapter {
             return Ok(());
         }
         self.cache.hear_backlog().await;
-        let drops = self.cache.counters.pages_dropped.get();
-        let drops_before = self.pins.drops.borrow_mut().insert(thread, drops).unwrap_or(0);
         if self.pins.safe_threads.borrow().contains(&thread) {
             self.pins.answer(thread, 0);
             return Ok(());
@@ -125,13 +122,27 @@ impl Adapter {
                 return Err(Errno::IO);
             }
             Buffer::Mapped(parts) => {
-                if !parts.is_empty() && drops_before != drops && self.pins.any_has_lost_pages() {
-                    self.pins.answer(thread, 0);
-                    return Err(Errno::IO);
+                for part in parts {
+                    Box::pin(self.store(part.ino, part.offset, &data[part.bytes])).await?;
                 }
             }
         }
         self.pins.answer(thread, 0);
+        Ok(())
+    }
+
+    /// Drops the pages, pinned or not, and writes past them.
+    async fn store(&self, ino: u64, offset: u64, data: &[u8]) -> Result<(), Errno> {
+        let (inode, open) = self
+            .handles
+            .mappers()
+            .into_iter()
+            .find(|(inode, _)| inode.file.id.block().0 == ino)
+            .ok_or(Errno::IO)?;
+        let changing = self.changing(&inode.file, Some(offset..offset + data.len() as u64)).await?;
+        self.fs.write(&open.handle, WriteAt::Within(offset), data).await.map_err(errno)?;
+        drop(changing);
+        self.cache.expire_attributes(&inode.file).await;
         Ok(())
     }
 }
