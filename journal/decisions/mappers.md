@@ -20,3 +20,34 @@ It has the range written back by `sync_file_range`, commits, and answers. A `rea
 
 **An `open` still takes the lock,** so `cat` on another node still drops the pages. An open must pin the file, and a pin is made only under a grant: that is how a later holder knows of it
 before it frees or extends the file. A pin without a grant needs a new step along the chain of keepers, and a change to the model of the lock protocol. `fsync` and `SEEK_END` take the lock too.
+
+## What it costs
+
+Medians on another node than the mapper. A debug build on four cores of a busy machine, which was busier for the second column:
+
+| | Taking the lock | Asking the mapper |
+|---|--:|--:|
+| A store, and then a read of it | 4,060 µs | 2,090 µs |
+| A read of 4 KiB, while the mapping lies idle | 50 µs | 940 µs |
+| The same for 1 MiB | 2,060 µs | 8,260 µs |
+| The same for `fstat` | 13 µs | 780 µs |
+
+So an idle writable mapping now slows all other readers of its file. To give the lock up after so many questions, as a directory's owner does, would bring the loss back: an idle mapping and a pinned one look the same.
+
+## The node still stores a read's bytes where a look says
+
+After a drop, `calls/pinned.rs` writes what a read has returned to the file in which its buffer lies. The bytes are the node's own, but the place comes from a look at the caller, and a look should decide only how long the node waits.
+
+The guesses have gone: [nothing is written on the word of a ring's entry](../bugs/an-ended-read-was-made-again.md). What is left goes by the arguments of the call in which the thread is asleep.
+To take that out too was built, in "Try failing a read whose mapped buffer may have lost its pages", and taken back. It gave `EIO` if the node had begun a drop since the thread's last read. Of 300 reads of 256 KiB into a mapping:
+
+| Every 5 ms | Storing: failed, lost | Failing: failed, lost |
+|---|--:|--:|
+| another node writes elsewhere in the file | 0, 0 | 9, 11 |
+| another node opens the file | 0, 0 | 12, 4 |
+| the same machine maps another part of it | 0, 0 | 0, 8 |
+
+With one reader on another node, `read_into_mapping.c` lost a read in one run of six, and got `EIO` in another. Two tests of reads by AIO and by 32-bit programs failed.
+
+A more careful count could turn the losses of the first two rows into errors. Those of the third are the kernel's drops, which the node cannot tell from any write-back, so it would have to fail nearly every such read.
+Nor can the kernel be made to repeat a synchronous read: `fuse_dev_do_write` refuses `ERESTARTSYS`. So programs that work today, even on one node, would fail.
