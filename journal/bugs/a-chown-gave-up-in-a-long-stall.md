@@ -4,7 +4,7 @@
 
 ## How it showed
 
-In the [18 minutes on 64 nodes](../../docs/reliability.md#results), on `9698559`, the disk stopped for 60 s during a `chown`. When that had returned, the new owner was refused an `fchmod` through his descriptor on another node.
+In the [18 minutes on 64 nodes](../checks/torture-up-to-4eb8f01.md#results), on `9698559`, the disk stopped for 60 s during a `chown`. When that had returned, the new owner was refused an `fchmod` through his descriptor on another node.
 
 ## Cause
 

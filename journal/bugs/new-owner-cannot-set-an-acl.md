@@ -21,7 +21,7 @@ No node knows which others have a directory open. So its `chown` is told to all,
 
 No node knows which others have a file open with `O_PATH`, since that takes no pin. So all are told of its new user, and none of those is waited for: a silent node would hold up every `chown`.
 A node that is dead or cut off misses the news too. Its kernel refuses without sending a request, so it says `EPERM` where it should say `ENOTCONN`. The scene `unseen` of `tests/promises` shows that.
-So, it seems, did [the hour of `e2fdc14`](../../docs/reliability.md#results), once. No fix gives `ENOTCONN` while the kernel checks permissions: the one thing that it looks at first is whether the inode is bad, and that says `EIO`.
+So, it seems, did [the hour of `e2fdc14`](../checks/torture-up-to-4eb8f01.md#results), once. No fix gives `ENOTCONN` while the kernel checks permissions: the one thing that it looks at first is whether the inode is bad, and that says `EIO`.
 Until the `chown` returns, one node can obey the new owner while another still refuses him. Holding the lock for longer would not close that: each kernel refuses all but one user, and no two can be given the new one at the same instant.
 The simulator excepts and counts these, and a `chown` whose caller was killed (`DEAD_OWNER` and `old_owner` in `sim/src/syscalls`).
 `allmend torture --nodes 5 --rate 3000 --duration 3m --seed 11 --races --fine-print --corners --deep-paths --crowd --controllers 2` failed by two such refusals for files, just as the disk stalled.

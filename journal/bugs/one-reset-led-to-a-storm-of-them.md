@@ -2,7 +2,7 @@
 
 ## How it showed
 
-Found by `allmend torture`, in the [18 minutes on 64 nodes](../../docs/reliability.md#results) of `9698559`. A controller hung, and a bystander's `close` took 2.54 s, where 2.5 s are allowed.
+Found by `allmend torture`, in the [18 minutes on 64 nodes](../checks/torture-up-to-4eb8f01.md#results) of `9698559`. A controller hung, and a bystander's `close` took 2.54 s, where 2.5 s are allowed.
 Its node took 0.9 s to give up the controller, and then 1.4 s to drain that path, while eight nodes reset the logical unit.
 
 On 16 nodes the logs show one reset being followed by two more within 45 ms, and nodes that then wait half a second for a login. In the simulator, one reset in the failover of 16 busy nodes

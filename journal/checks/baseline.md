@@ -22,4 +22,4 @@ and the removal of name locks had landed before the run was repeated, so both co
 | GlusterFS | 1,354 | 4,115 | 6,211 | 4,507 |
 
 That machine was busy throughout. Allmend ran at a raised priority and the peers did not, so the ratios flatter it; the peers' `farm` figures
-on an idle machine are 36,500, 7,500 and 1,800. Later comparisons are in [docs/performance.md](../../docs/performance.md).
+on an idle machine are 36,500, 7,500 and 1,800. Later comparisons are in [the record of speeds](speeds-up-to-4eb8f01.md).

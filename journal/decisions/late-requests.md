@@ -16,7 +16,7 @@ the holder 3.9 s after the recovery, and present afterwards.
 
 Every node reads the view's number with each heartbeat, 100 ms apart, so a holder nearly always knows without asking that a trusted
 sender has not been recovered. A lone death has been suspected for longer than the notice, and is recovered as fast as before. A node that
-nobody suspected, or one of many that die together, takes up to 180 ms more. The figures in `docs/scale.md` are from before this.
+nobody suspected, or one of many that die together, takes up to 180 ms more. The figures of [the runs at scale](../checks/scale-up-to-4eb8f01.md) are from before this.
 
 **It cost more than was thought.** The longest wait after two kills grew from 0.74 to 0.95 s. The recoverers' logs showed why: the first one's change of
 view kept the second from knowing that its node had been distrusted all along, so it waited the 180 ms in full. But only a node itself can clear a

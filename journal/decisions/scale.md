@@ -1,6 +1,6 @@
 # What grew with machines, nodes, files and age
 
-The machines and the final figures are in [docs/scale.md](../../docs/scale.md).
+The machines and the final figures are in [the record of those runs](../checks/scale-up-to-4eb8f01.md).
 
 **The first run on 16 machines collapsed.** At 40,000 a second, calls in the hottest `scratch/` waited 50 s while the median operation took 1 ms.
 A directory got a holder only if its last change was under 20 ms old. With a loaded disk 1.4 ms away one handoff takes longer than that, so the queue
