@@ -13,7 +13,7 @@ and the clients in `fs/nfs` and `fs/ceph`. The source of 7.3, on which the tests
 | A write by io_uring says `EIO` | `fuse_write_flags` | Holds | Sees `IOCB_APPEND` | Sees it |
 | The offset after an overtaken append is wrong | `generic_write_checks` | Holds | The appends overwrite each other | Picks the offset before it has the right to write |
 | A punch erases a store | `fuse_file_fallocate` | Holds | The same | Holds off faults |
-| A store past the end enters the file | `fuse_send_writepage` | **Fails** from Linux 6.17 | Clears no tail either | The same |
+| A store past the end enters the file | `fuse_send_writepage` | **Fails** from Linux 6.17 | Its truncate clears no tail either | The same |
 | `splice` gives zeros past the end | `filemap_splice_read` | Holds, on kernels that use it | The same function | Holds a capability meanwhile, or copies |
 | A late writer raises the size past the end | `fuse_write_update_attr` | Holds for pages. For `SEEK_END` it failed, and is fixed | Sizes are set by the client itself | The same |
 | A late thread leaves an old size or old attributes | `fuse_do_setattr`, `fuse_time_to_jiffies` | Holds for a program's thread. **The node's own are ours** | Cached for seconds | Held by a capability |
