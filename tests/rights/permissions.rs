@@ -249,6 +249,32 @@ fn a_file_that_is_given_away_while_it_is_being_opened_obeys_its_new_owner() {
     farm.finish();
 }
 
+#[test]
+fn such_an_open_waits_until_the_kernel_has_the_new_owner() {
+    let farm = Farm::new(2);
+    farm.shell("echo pixels >0/file; chown 7001 0/file");
+    let (node, earlier) = (farm.node(1), File::open(farm.path(1, "file")).unwrap());
+    node.set_failpoints("fuse.open.begin hold\nfs.given_away.begin hold");
+    let (outcome, chown) = std::thread::scope(|scope| {
+        let opener = scope.spawn(|| File::open(farm.path(1, "file")).unwrap());
+        node.wait_for_failpoint("fuse.open.begin");
+        let chown = start_chown(&farm, 0);
+        node.wait_for_failpoint("fs.given_away.begin");
+        node.set_failpoints(
+            "fs.given_away.begin hold\nfuse.own_stat.arrived hold\nfuse.rights.before_store sleep:1",
+        );
+        let tries = || node.log().matches("failpoint fuse.rights.before_store\n").count();
+        wait_until("the node to try again and again", || opener.is_finished() || tries() > 2);
+        let was_early = opener.is_finished();
+        node.clear_failpoints();
+        ((was_early, fchmod_as_new_owner(&opener.join().unwrap())), chown)
+    });
+    assert_eq!(outcome, (false, Ok(())));
+    assert!(chown.wait().success());
+    drop(earlier);
+    farm.finish();
+}
+
 /// Opens a file on node 1, and has node 0 give it to user 7000. Node 1 is kept from acting on the news.
 fn with_news_held(farm: &Farm) -> (File, crate::common::Process) {
     farm.shell("touch 0/file");

@@ -284,6 +284,15 @@ impl Cache {
         }
     }
 
+    /// The same for an inode that is being opened, which must not get a descriptor with the old owner.
+    pub async fn bring_owner_for_open(&self, inode: &Inode, attr: &Attr) -> Result<(), Errno> {
+        self.bring_owner(&inode.file, attr, |other| other.id == inode.id).await;
+        if inode.attributes.rights.are_behind.get() {
+            Box::pin(self.insist_on_rights(inode)).await?;
+        }
+        Ok(())
+    }
+
     /// Starts to do the same for a file's other inodes, which may be open with `O_PATH`.
     pub(super) fn send_owner(&self, file: &File, attr: &Attr) {
         let Some(this) = self.this.upgrade().filter(|_| !file.id.is_directory()) else { return };
