@@ -121,7 +121,6 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A program that another node has renamed keeps its old path in `/proc`](bugs/a-renamed-program-keeps-its-old-path.md)
 - [A stranger's refused `chown` removes a file's capabilities](bugs/a-refused-chown-removes-capabilities.md)
 - [Root of a user namespace leaves another set-group-ID bit than on tmpfs](bugs/set-group-id-differs-in-a-user-namespace.md)
-- [A mount finds no room to replay where `fsck` does](bugs/a-mount-finds-no-room-to-replay.md)
 - [`torture` saw a recovery 31 s after it had ended](bugs/torture-saw-a-recovery-late.md)
 
 ### Fixed in part
@@ -172,6 +171,7 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A write at the end of a short append of many segments is dropped](bugs/an-append-after-a-short-one-is-dropped.md)
 - [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)
 - [A 32-bit program's call was taken for another, and its read or append was lost](bugs/a-32-bit-call-was-taken-for-another.md)
+- [A mount finds no room to replay where `fsck` does](bugs/a-mount-finds-no-room-to-replay.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bugs/a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bugs/a-burst-outruns-the-reserve.md)
 - [A check found no room to replay](bugs/a-check-found-no-room-to-replay.md)

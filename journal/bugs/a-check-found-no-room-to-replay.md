@@ -12,7 +12,7 @@ A replay on a full disk unmaps the dead node's reserve, and that was too little.
 
 ## Fix
 
-`fsck` then unmaps the closed journals, but for the copies of their heads, and replays again. A mount does not do that: if it finds no room to recover the dead and no node lives, run `fsck`.
+`fsck` then unmaps the closed journals, but for the copies of their heads, and replays again. A mount [does the same](a-mount-finds-no-room-to-replay.md).
 
 ## Test
 

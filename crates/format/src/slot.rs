@@ -4,7 +4,7 @@
 //! slot's owner alone, and may be marked by another.
 
 use std::fmt;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -84,6 +84,18 @@ pub struct Tenant {
     pub recoverer: Option<Writer>,
     /// Who has set out to fence it.
     pub fencers: Fencers,
+}
+
+impl Tenant {
+    /// One of which nothing is known but that it cannot write. Only a recovery frees its slot.
+    pub const FENCED: Self = Self {
+        key: ReservationKey(0),
+        address: SocketAddr::new(IpAddr::V4(Ipv4Addr::UNSPECIFIED), 0),
+        protocols: Protocols::SPOKEN,
+        fenced: true,
+        recoverer: None,
+        fencers: Fencers::None,
+    };
 }
 
 /// The attempts that have been made to fence a tenant. Each is noted before it sends a preemption.

@@ -40,6 +40,7 @@ mod names;
 mod occupant;
 mod peers;
 mod permissions;
+mod replay;
 mod silent;
 mod space;
 mod stats;

@@ -4,15 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_cluster::{Cluster, RemappedDisk, Replay, Stopped};
+use allmend_cluster::{Cluster, RemappedDisk, Stopped};
 use allmend_device::Disk;
 use allmend_env::{self as env, Task, failpoint};
 use allmend_format::{BLOCK_BYTES, Superblock};
-use allmend_journal::{Journal, Replayed};
+use allmend_journal::Journal;
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
 
 use crate::inode::InodeCache;
+use crate::replay::replayer;
 use crate::space::{Allocator, Unmapping};
 use crate::volume::{Volume, read_durable};
 use crate::{Error, Fs, Lock, Result, VolumeError, read_superblock};
@@ -22,9 +23,6 @@ const INODE_BYTES: usize = BLOCK_BYTES + 1024;
 
 /// A node that makes no headway with leaving for this long stops, and the others recover it.
 const LEAVING_MAX: Duration = Duration::from_secs(30);
-
-/// How long the other nodes have to make room on a thin disk, before a replay is tried again.
-const REPLAY_PAUSE: Duration = Duration::from_millis(200);
 
 /// How to mount.
 #[derive(Clone, Debug)]
@@ -237,50 +235,5 @@ impl Fs {
     /// Waits until this node is no longer a member. Every call fails from then on.
     pub async fn stopped(&self) -> Stopped {
         self.cluster.stopped().await
-    }
-}
-
-/// The step of a recovery that replays a dead node's journal. The cluster calls it once the node is fenced.
-fn replayer(disk: Disk, mounted: Rc<RefCell<Weak<Fs>>>) -> Replay {
-    Rc::new(move |fenced| {
-        let (disk, mounted) = (disk.clone(), mounted.borrow().clone());
-        async move {
-            let superblock =
-                superblock_for_replay(&disk, &mounted).await.map_err(|error| error.to_string())?;
-            superblock.features.check_writable().map_err(|error| error.to_string())?;
-            let Replayed { journal_bytes, blocks } = loop {
-                match (allmend_journal::replay(&disk, &superblock, &fenced).await, mounted.upgrade()) {
-                    (Err(allmend_journal::Error::Disk(allmend_device::Error::NoSpace)), Some(fs)) => {
-                        tracing::error!(
-                            "the thin disk has no room to replay node {}; enlarge its storage",
-                            fenced.node()
-                        );
-                        fs.ask_for_room_on_disk();
-                    }
-                    (replayed, _) => break replayed.map_err(|error| error.to_string())?,
-                }
-                env::sleep(REPLAY_PAUSE).await;
-            };
-            tracing::info!(
-                "node {}: replayed {journal_bytes} bytes of journal into {blocks} blocks",
-                fenced.node()
-            );
-            Ok(())
-        }
-        .boxed_local()
-    })
-}
-
-/// A superblock that covers every slot and group that a dead node can have used.
-///
-/// A node that is still joining has not been told of the growth that the dead one knew of, and must ask the
-/// disk. A member has heard of everything before it was opened, so it can do without.
-async fn superblock_for_replay(disk: &Disk, mounted: &Weak<Fs>) -> Result<Superblock, VolumeError> {
-    match (read_superblock(disk).await, mounted.upgrade()) {
-        (Err(error), Some(fs)) if !matches!(error, VolumeError::Disk(allmend_device::Error::Fenced)) => {
-            tracing::error!("replaying by the superblock in memory, since the disk's is of no use: {error}");
-            Ok(Superblock::clone(&fs.superblock))
-        }
-        (read, _) => read,
     }
 }

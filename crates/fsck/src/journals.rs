@@ -17,8 +17,8 @@ use std::rc::Rc;
 use allmend_cluster::{Exclusive, Fenced, Replay};
 use allmend_device::{Disk, Error as DiskError};
 use allmend_format::record::Head;
-use allmend_format::{BLOCK_BYTES, SECTOR_BYTES, Slot, Superblock};
-use allmend_journal::{Error as JournalError, discard, replay, replay_offline, scan};
+use allmend_format::{SECTOR_BYTES, Slot, Superblock};
+use allmend_journal::{Error as JournalError, discard, replay, replay_offline, scan, unmap_if_closed};
 use futures::future::try_join_all;
 
 use crate::volume::Volume;
@@ -91,12 +91,8 @@ async fn recover_making_room(volume: &Volume, exclusive: &mut Exclusive) -> Resu
         if closed.is_empty() {
             return Ok(failures);
         }
-        for area in closed.into_iter().map(|slot| superblock.journal_area(slot)) {
-            // The last block has the copy of the head.
-            match volume.disk.unmap(area.start, area.end - area.start - BLOCK_BYTES as u64).await {
-                Err(DiskError::Medium(_) | DiskError::Rejected(_)) => {}
-                unmapped => unmapped?,
-            }
+        for slot in closed {
+            unmap_if_closed(disk, superblock, slot).await?;
         }
     }
 }

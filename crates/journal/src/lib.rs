@@ -42,7 +42,7 @@ pub use images::fuzz_records;
 pub use journal::{Change, Journal, Lsn, Room};
 pub use replay::{Replayed, replay, replay_offline};
 pub use reserve::{Cover, Promise};
-pub use ring::{discard, format_disk, format_slots};
+pub use ring::{discard, format_disk, format_slots, unmap_if_closed};
 pub use salvage::{Salvage, salvage};
 pub use scan::{Summary, scan};
 pub use state::Stats;

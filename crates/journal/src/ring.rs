@@ -201,6 +201,18 @@ pub async fn format_slots(disk: &Disk, superblock: &Superblock, slots: Range<u16
     Ok(disk.write(offset, heads.collect()).await?)
 }
 
+/// Lets a thin disk have the ring of `slot`, if its journal is closed. The caller must keep nodes out of the slot.
+pub async fn unmap_if_closed(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<()> {
+    let ring = Ring::private(disk, superblock, slot);
+    match ring.find_head().await? {
+        // The last block has the copy of the head.
+        Ok(Head { tail: None, .. }) => {
+            ring.unmap_all(0..ring.page_at_or_before(ring.capacity_bytes() - 1)).await
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Closes the journal of `slot`, whatever it holds. It is for `fsck`, when a journal is damaged.
 pub async fn discard(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<()> {
     let (ring, head) =

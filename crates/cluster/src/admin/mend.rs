@@ -7,14 +7,13 @@
 //! A sector in which somebody looks for his own fence is never moved while it reads. He may only be paused, and in its
 //! old place it would tell him for ever that he may register again.
 
-use std::net::{Ipv4Addr, SocketAddr};
 use std::time::UNIX_EPOCH;
 
 use allmend_device::{Disk, Swap};
 use allmend_env::wall_clock;
 use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
 use allmend_format::view::{Entry, Head, Roster, State};
-use allmend_format::{InSector, Protocols, SECTOR_BYTES, Sector, Slot, Superblock};
+use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
 use bytes::Bytes;
 use futures::future::try_join_all;
 
@@ -235,15 +234,6 @@ async fn examine(disk: &Disk, superblock: &Superblock) -> Result<Examined> {
 
 /// A control sector that agrees with the view's `entry`. Its tenant, if it has one, is marked as fenced.
 fn control_for(entry: Entry) -> Control {
-    let address = SocketAddr::from((Ipv4Addr::UNSPECIFIED, 0));
-    let tenant = Tenant {
-        key: ReservationKey(0),
-        address,
-        protocols: Protocols::SPOKEN,
-        fenced: true,
-        recoverer: None,
-        fencers: Fencers::None,
-    };
-    let tenant = (entry.state != State::Absent).then_some(tenant);
+    let tenant = (entry.state != State::Absent).then_some(Tenant::FENCED);
     Control { generation: entry.generation.max(1), tenant, ..Control::default() }
 }

@@ -13,6 +13,7 @@ use allmend_env::{failpoint, random, reached, sleep};
 use allmend_format::slot::{Control, Fencers, Tenant, Writer};
 use allmend_format::view::State;
 use allmend_format::{NodeId, Protocols, Slot};
+use futures::future::join_all;
 
 use crate::admin::exclusive;
 use crate::liveness::registrant::Registrant;
@@ -176,15 +177,11 @@ impl Claim<'_> {
         &self,
         controls: impl Iterator<Item = &(Slot, Control)>,
     ) -> Result<Option<NodeId>> {
-        let tenant = |(slot, control): &(Slot, Control)| {
-            let node = control.node_in(*slot);
-            Some((node, Writer { key: control.tenant.as_ref()?.key, node: Some(node) }))
-        };
-        let mut tenants = self.without_the_living(controls.filter_map(tenant).collect()).await?;
+        let mut tenants = self.without_the_living(controls).await?;
         while !tenants.is_empty() {
             let (dead, writer) = tenants.swap_remove(random() as usize % tenants.len());
             let Some(silence) = find_dead(self.me, writer, Some(self.address)).await? else { continue };
-            match recover(self.me, dead, silence, self.replay).await? {
+            match self.recover_making_room(dead, silence).await? {
                 Recovered::Here => reached("remount won the race"),
                 Recovered::Elsewhere => reached("remount lost the race"),
                 Recovered::NotYet => reached("remount gave up on its old slot"),
@@ -197,9 +194,44 @@ impl Claim<'_> {
         Ok(None)
     }
 
-    /// Leaves out the tenants that are plainly beating. Two reads of all heartbeats save watching each in
-    /// turn.
-    async fn without_the_living(&self, mut tenants: Vec<(NodeId, Writer)>) -> Result<Vec<(NodeId, Writer)>> {
+    /// Recovers `dead`. If a thin disk has no room for that, the other dead are recovered first: the storage of their
+    /// journals can be had only once those are closed.
+    async fn recover_making_room(&self, dead: NodeId, silence: Silence) -> Result<Recovered> {
+        let Self { me, replay, .. } = *self;
+        me.borrowing.lacked_room.set(false);
+        let mut outcome = recover(me, dead, silence.clone(), replay).await;
+        let mut has_gained = true;
+        while outcome.is_err() && me.borrowing.lacked_room.take() && has_gained {
+            reached("a mount recovered other nodes to make room for its own replay");
+            let controls = me.controls().await?;
+            let others =
+                self.without_the_living(controls.iter().filter(|(slot, _)| *slot != dead.slot)).await?;
+            let recover_if_dead =
+                async |(node, writer)| match find_dead(me, writer, Some(self.address)).await? {
+                    Some(silence) => recover(me, node, silence, replay).await,
+                    None => Ok(Recovered::NotYet),
+                };
+            let outcomes = join_all(others.into_iter().map(recover_if_dead)).await;
+            has_gained = outcomes.iter().any(|it| matches!(it, Ok(Recovered::Here | Recovered::Elsewhere)));
+            let own = recover(me, dead, silence.clone(), replay).await;
+            has_gained |= matches!(own, Ok(Recovered::Here));
+            // Each failure may leave it a slot lock, which it must not take along from the lobby into a slot.
+            outcome = outcomes.into_iter().find(Result::is_err).unwrap_or(own);
+        }
+        outcome
+    }
+
+    /// The tenants of these slots, but for those that are plainly beating. Two reads of all heartbeats save watching
+    /// each in turn.
+    async fn without_the_living(
+        &self,
+        controls: impl Iterator<Item = &(Slot, Control)>,
+    ) -> Result<Vec<(NodeId, Writer)>> {
+        let tenant = |(slot, control): &(Slot, Control)| {
+            let node = control.node_in(*slot);
+            Some((node, Writer { key: control.tenant.as_ref()?.key, node: Some(node) }))
+        };
+        let mut tenants = Vec::from_iter(controls.filter_map(tenant));
         if tenants.len() > 1 {
             let nodes: Vec<_> = tenants.iter().map(|(node, _)| *node).collect();
             let before = self.me.pulses(&nodes).await?;

@@ -11,6 +11,7 @@
 //! One is also tried if the victim lacks a path, and a controller may have given it an older key back.
 //! A second fencer that finds no key left to take spoils nothing, so the first one's record still ends its wait.
 
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_device::{Disk, Preempt};
@@ -34,9 +35,19 @@ const RECORD_PATIENCE: Duration = Duration::from_secs(1);
 pub struct Fenced {
     node: NodeId,
     key: ReservationKey,
+    /// Who is replaying its journal, in the proof that a replay is given.
+    pub(super) recoverer: Weak<Registrant>,
 }
 
 impl Fenced {
+    fn new(node: NodeId, key: ReservationKey) -> Self {
+        Self { node, key, recoverer: Weak::new() }
+    }
+
+    pub(super) fn for_replay_by(&self, me: &Rc<Registrant>) -> Self {
+        Self { recoverer: Rc::downgrade(me), ..*self }
+    }
+
     /// The incarnation that was fenced.
     pub fn node(&self) -> NodeId {
         self.node
@@ -49,7 +60,7 @@ impl Fenced {
     /// A proof that proves nothing, for a test that has stopped `node` by other means.
     #[cfg(feature = "testing")]
     pub fn for_testing(node: NodeId) -> Self {
-        Self { node, key: ReservationKey(0) }
+        Self::new(node, ReservationKey(0))
     }
 }
 
@@ -75,7 +86,7 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
                 recorded = await_record(me, node, Duration::MAX) => recorded.map(drop)?,
             }
             let tenant = edit_tenant(me, node, |tenant| tenant.fenced = true).await?;
-            return Ok(tenant.map(|_| Fenced { node, key }));
+            return Ok(tenant.map(|_| Fenced::new(node, key)));
         }
         let contest = |tenant: &mut Tenant| {
             if !tenant.fenced {
@@ -109,7 +120,7 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
             edit_tenant(me, node, |tenant| tenant.fenced = true).await?;
         }
     }
-    Ok(Some(Fenced { node, key }))
+    Ok(Some(Fenced::new(node, key)))
 }
 
 /// Changes what the slot says of `node`, and gives what is then durable. `None` if the incarnation is over.

@@ -6,6 +6,7 @@
 
 pub(crate) mod blockage;
 pub(crate) mod fence;
+pub(crate) mod free_slots;
 pub(crate) mod slot_lock;
 pub(crate) mod strays;
 pub(crate) mod task;
@@ -41,7 +42,7 @@ pub(crate) enum Recovered {
 
 /// Recovers `dead`, whose heartbeat the caller has watched stand still.
 pub(crate) async fn recover(
-    me: &Registrant,
+    me: &Rc<Registrant>,
     dead: NodeId,
     silence: Silence,
     replay: &Replay,
@@ -66,7 +67,8 @@ pub(crate) async fn recover(
     let is_replayed = Cell::new(false);
     let replaying = async {
         failpoint("cluster.recover.before_replay").await;
-        let replayed = replay(fenced.clone()).await.map_err(|cause| Error::Replay { node: dead, cause });
+        let replayed =
+            replay(fenced.for_replay_by(me)).await.map_err(|cause| Error::Replay { node: dead, cause });
         failpoint("cluster.recover.after_replay").await;
         stopwatch.record.replay_ms = stopwatch.lap();
         replayed.map(|()| is_replayed.set(true))
@@ -76,7 +78,7 @@ pub(crate) async fn recover(
 
     // 4. Raise the generation and free the slot, in one write. Then its locks go to others.
     failpoint("cluster.recover.before_free").await;
-    lock.free_slot(stopwatch.end()).await?;
+    lock.free_slot(Some(stopwatch.end())).await?;
     stopwatch.log(me);
     failpoint("cluster.recover.before_dismiss").await;
     dismiss(me, dead, Recovered::Here).await

@@ -8,8 +8,8 @@ use std::rc::Rc;
 
 use allmend_device::Witness;
 use allmend_env::{failpoint, reached};
-use allmend_format::NodeId;
-use allmend_format::slot::{Control, Recovery, Writer};
+use allmend_format::slot::{Control, Recovery, Tenant, Writer};
+use allmend_format::{NodeId, Slot};
 
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::find_dead;
@@ -54,9 +54,12 @@ pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced) -> Result<Taki
             reached("the generation had risen before the slot lock was tried");
             return Ok(Taking::Done);
         };
+        if holder.key == me.key && me.borrowing.holds(dead.slot) {
+            me.next_tick().await;
+            return Ok(Taking::Busy);
+        }
         if holder.key == me.key {
-            let witness = me.node.get().is_none().then(|| witness::of_slot_lock(me, dead));
-            return Ok(Taking::Taken(SlotLock { me, dead, name: control.name, witness }));
+            return Ok(Taking::Taken(SlotLock::new(me, dead, control.name)));
         }
         reached("a recovery was left to a live recoverer");
         let has_died = tokio::select! {
@@ -80,6 +83,14 @@ pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced) -> Result<Taki
     }
 }
 
+/// Gives a free slot a tenant that never lived, and takes its lock (see `free_slots`). `None` if it is not free.
+pub(super) async fn take_free(me: &Registrant, slot: Slot) -> Result<Option<SlotLock<'_>>> {
+    let nobody = Tenant { recoverer: Some(me.as_writer()), ..Tenant::FENCED };
+    let control =
+        me.edit_control(slot, |control| _ = control.tenant.get_or_insert_with(|| nobody.clone())).await?;
+    Ok((control.tenant == Some(nobody)).then(|| SlotLock::new(me, control.node_in(slot), control.name)))
+}
+
 /// Whether `holder` still has the slot lock of `dead`.
 async fn holds(me: &Registrant, dead: NodeId, holder: Writer) -> Result<bool> {
     let control = me.control(dead.slot, Reading::Hint).await?;
@@ -94,16 +105,23 @@ async fn moves_on(me: &Registrant, dead: NodeId, holder: Writer) -> Result<()> {
     Ok(())
 }
 
-impl SlotLock<'_> {
-    /// Raises the generation, frees the slot and lets go of the lock, all in one write.
-    pub async fn free_slot(self, record: &Recovery) -> Result<()> {
+impl<'a> SlotLock<'a> {
+    fn new(me: &'a Registrant, dead: NodeId, name: String) -> Self {
+        Self { me, dead, name, witness: me.node.get().is_none().then(|| witness::of_slot_lock(me, dead)) }
+    }
+
+    /// Raises the generation, frees the slot and lets go of the lock, all in one write. With a `record`, it counts as a
+    /// recovery.
+    pub async fn free_slot(self, record: Option<&Recovery>) -> Result<()> {
         drop(self.witness);
         let free = |control: &mut Control| {
             if control.tenant_if(self.dead).is_some() {
                 control.generation += 1;
                 control.tenant = None;
-                control.recoveries = control.recoveries.saturating_add(1);
-                control.last_recovery = Some(record.clone());
+                if let Some(record) = record {
+                    control.recoveries = control.recoveries.saturating_add(1);
+                    control.last_recovery = Some(record.clone());
+                }
             }
         };
         self.me.edit_control(self.dead.slot, free).await.map(drop)

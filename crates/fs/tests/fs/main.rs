@@ -21,6 +21,7 @@ mod prefetching;
 mod punching;
 mod read_errors;
 mod rig;
+mod room_to_replay;
 mod runaways;
 mod seams;
 mod set_aside;
