@@ -18,7 +18,7 @@ Seconds from the signal, on four cores of a machine with a load of 60, one run e
 | 4 MiB, killed | 0.01 | 0.63 | 0.02 | 0.67 | 0.68 |
 | 4 GiB, killed | 1.52 | **0.65** | 1.12 | 1.16 | 0.64 |
 | 1 GiB touched by 16 processes, killed | 1.05 | **0.68** | 0.83 | 0.86 | 0.61 |
-| 10,000 files, killed | 0.14 | 0.61 | 0.19 | 0.69 | 0.68 |
+| 55,000 files, killed | 0.55 | 0.63 | 0.28 | 0.66 | 0.65 |
 | 4 GiB, paused | 1.33 | 2.96 | 2.48 | 3.12 | 3.08 |
 
 On a quiet machine 4 GiB took 0.79 s. The paused node's drop is probably slower now because a sweeper that is only busy no longer has its file combed by up to a thousand processes.
@@ -49,7 +49,7 @@ The question to the keeper is asked under an exclusive grant. A first keeper tha
 ## Cost
 
 Nothing for a node with less than 50 MiB or 500 files of pages, but for one look at the view in each write. Beyond that, each file's first fill costs a lock request of four messages.
-To open and map 10,000 cold files of one page took 12.8 s where it had taken 5.8 s, though with the slower build. Filling 4 GiB took 3.8 s in both.
+To open and map 55,000 cold files of one page took 49 s where it had taken 18 s. How much of that is the slower build's was not measured. Filling 4 GiB took 3.8 s in both.
 
 ## What is left
 
