@@ -14,8 +14,10 @@ use std::{mem, ptr, thread};
 
 use allmend_cluster::Timing;
 use allmend_env::{Instant, now};
+use allmend_fuse::WAIT_FOR_UNSEEN;
 use allmend_fuse::protocol::abi::NodeId;
 
+use crate::callers::procfs::block_until_run;
 use crate::watchdog::board::{List, Notices, SharedMemory};
 use crate::watchdog::combing::comb;
 use crate::watchdog::gate::Gate;
@@ -148,13 +150,29 @@ impl Watch<'_> {
         let Self { notices, kernel, .. } = *self;
         self.gate.get().inspect(|gate| gate.shut());
         let has_all_requests = !self.oldest_kernel && kernel.resend_requests();
+        let unseen_until = now() + WAIT_FOR_UNSEEN;
         let (drop_pages, fork) = (|inode| kernel.drop_pages(inode), || self.fork());
+        // In this order, or the last page would show zeros past the true end, and a seek the size that hides it.
+        let hide_end = |inode| {
+            let is_heard = kernel.drop_pages(inode);
+            notices.outlast_seeks(inode, |thread| match thread {
+                // One wait does for all of these, of which the board can have thousands.
+                0 => thread::sleep(unseen_until.saturating_duration_since(now())),
+                _ => block_until_run(thread),
+            });
+            kernel.hide_end(inode);
+            is_heard
+        };
         let mut sweeps = [
             Sweep::new(notices, WITH_PAGES, &drop_pages, &fork),
-            Sweep::new(notices, &[], &drop_pages, &fork),
+            Sweep::new(notices, &[List::Open], &hide_end, &fork),
         ];
         self.complete(&mut sweeps, has_all_requests);
-        let [pages, _] = &sweeps;
+        let [pages, ends] = &sweeps;
+        if ends.is_done() {
+            // Every read now sends a request, and so fails with `ENOTCONN` like any other call.
+            self.close_gate();
+        }
         let until = now() + REFUSING;
         while has_all_requests && was_killed && now() < until && kernel.refuse_requests(SILENT_POLL) {
             self.answer(pages.is_done());
