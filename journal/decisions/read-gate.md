@@ -20,6 +20,8 @@ A read that is held up has the node mark its mount again, once it has a lease. S
 
 The gate could stay shut for good, and then neither the size of 2^62 nor the seeks on the board would be needed. But fanotify cannot tell a `read` from a `sendfile`, and fails both with `EPERM`.
 It has no way to give `ENOTCONN`, which is what a fenced node's mount is promised to give for every call, and how scripts know a dead mount.
+That was built, in the commit *Keep the read gate shut on a dead mount, and raise no size there*. A plain `read` said "Operation not permitted". It also showed that the reads which a node had taken from the queue
+before it died hung for as long as the gate was kept. The watchdog now fails those by number.
 
 So the gate stays shut only until the sizes are raised. That is enough to end the choice: seeks are now waited for without a limit, and reads wait with them.
 It stays shut for good only where the sizes cannot be raised, as after `umount -f`. There `EPERM` takes the place of a wrong answer.

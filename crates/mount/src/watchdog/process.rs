@@ -222,6 +222,7 @@ impl Watch<'_> {
             // It must not itself keep the file system.
             self.close_all_but([None; _]);
             _ = rustix::process::chdir(c"/");
+            self.gate.get().inspect(|gate| gate.deny_taken_reads());
             while is_needed() && await_signal(&[libc::SIGTERM], SILENT_POLL).is_none() {
                 self.answer(pages.is_done());
                 self.gate.get().inspect(|gate| gate.deny_reads());
