@@ -13,6 +13,10 @@
  * has been registered is vetted: it carries and drains nothing until it has found no note there. A drain that finds
  * the key gone needs no reset if there is no note either. A node that finds a note gives up its writes in doubt.
  *
+ * With -DSLOT -DOLD_KEYS the array may also put the plain key back in place of a draining one, and end no session.
+ * The node therefore marks its control sector before each drain, and a fencer that finds the mark resets the unit.
+ * The write that takes the mark away may be lost with its connection, and land at any later time.
+ *
  * No write may land after the fence has been recorded, nor after the node has taken it to be over.
  *
  * Each of these takes out one rule, and must give a counterexample:
@@ -28,6 +32,11 @@
  *   -DNO_LOOK_FOR_NOTE  a drain takes any missing key for one that the array has lost
  *   -DNO_KEEPING_MARK   a candidate takes the node's key beside a write whose path has lost it
  *   -DNO_STOP_AT_NOTE   a drain whose writes have been given up goes back to the node's key
+ * and with -DSLOT -DOLD_KEYS:
+ *   -DNO_MARK           a fencer goes by the keys alone
+ *   -DNO_LOOK_IN_MARK   a node marks its sector, and drains, though a fencer has left its note there
+ *   -DNO_COUNT          the mark is a flag and not a count, so a late write can take a newer one away
+ *   -DNO_WAIT_TO_CLEAR  the mark is taken away while a write is still in doubt
  */
 
 #define PATHS  2
@@ -51,6 +60,8 @@ byte late_to[PATHS];
 bool has_rival;                 /* the note in the control sector */
 bool is_noted;
 bool is_recorded;
+bool is_marked;                 /* "draining", in the control sector too */
+bool late_clear;                /* a write that would take that away, in flight on a lost connection */
 
 #ifdef SLOT
 #define MAY_BE_FENCED (is_noted || has_rival)
@@ -66,6 +77,7 @@ bool is_draining[PATHS];
 bool has_written[PATHS];        /* since the path's last login */
 bool key_in_doubt[PATHS];
 bool covers[PATHS];             /* the path has had the key since before the write was sent */
+bool knows_marked;
 bool has_joined;
 bool is_fenced;
 byte chosen;                    /* the path that the registrar is working on */
@@ -107,6 +119,10 @@ active [PATHS] proctype controller() provided (!IS_OVER) {
 #ifdef SLOT
     :: atomic { key[p] != NONE && !on_wire[p] && !accepted[p] && late_to[p] == NONE -> key[p] = NONE }
     :: atomic { is_unvetted[p] && is_up[p] && (is_admitted[p] || is_draining[p]) && !MAY_BE_FENCED -> is_unvetted[p] = false }
+#endif
+#ifdef OLD_KEYS
+    :: atomic { key[p] == DRAINING(p) -> key[p] = KEY }
+    :: atomic { late_clear -> is_marked = is_marked && MAY_BE_FENCED; late_clear = false }
 #endif
     /* Some other write is refused. */
     :: atomic { key[p] == NONE && (is_admitted[p] || is_draining[p]) -> is_admitted[p] = false; is_draining[p] = false }
@@ -153,6 +169,25 @@ inline admit() {
 #define MAY_HIDE_A_WRITE (has_written[OTHER] && key[OTHER] != KEY)
 #endif
 
+#ifdef NO_WAIT_TO_CLEAR
+#define IS_IN_DOUBT(p) false
+#else
+#define IS_IN_DOUBT(p) (!is_up[p] && (on_wire[p] || accepted[p]) && !is_stale[p])
+#endif
+
+/* One compare-and-write. It raises the count, against which no earlier one can succeed. */
+inline mark() {
+    atomic {
+#ifndef NO_LOOK_IN_MARK
+        if :: !knows_marked && MAY_BE_FENCED -> is_fenced = true; goto next :: else fi;
+#endif
+#ifndef NO_COUNT
+        late_clear = false;
+#endif
+        is_marked = is_marked || !knows_marked; knows_marked = true
+    }
+}
+
 #define NEEDS_ADMISSION(p) (is_up[p] && !is_fenced && !is_admitted[p] && !is_draining[p])
 #define MAY_DRAIN(p)       (is_up[p] && !is_fenced && !is_unvetted[p] && (is_draining[p] || is_admitted[p] && !is_up[1 - p]))
 
@@ -190,9 +225,17 @@ next:
             fi
 #endif
         fi
+#ifdef OLD_KEYS
+    :: atomic { is_marked && !is_fenced && !MAY_BE_FENCED && !IS_IN_DOUBT(0) && !IS_IN_DOUBT(1) ->
+                knows_marked = false; if :: is_marked = false :: late_clear = true fi }
+#endif
     :: atomic { if :: MAY_DRAIN(0) -> p = 0 :: MAY_DRAIN(1) -> p = 1 fi; chosen = p };
+#ifdef OLD_KEYS
+        mark();
+#endif
         if
-        :: atomic { !is_draining[p] -> is_admitted[p] = false }; change_key(KEY, DRAINING(p)); is_proved = covers[p]
+        :: atomic { !is_draining[p] -> is_admitted[p] = false; is_proved = covers[p]; covers[p] = false };
+           change_key(KEY, DRAINING(p))
         :: is_draining[p]
         fi;
         atomic {
@@ -248,6 +291,9 @@ active proctype fencer() provided (!IS_OVER) {
     bool good, is_proved;
     atomic {
         has_joined -> victim = KEY; is_proved = true;
+#ifndef NO_MARK
+        is_proved = !is_marked;
+#endif
 #if defined(SLOT) && !defined(NO_EARLY_NOTE)
         is_noted = true
 #endif
