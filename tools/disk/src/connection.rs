@@ -94,7 +94,7 @@ pub(crate) async fn serve(
     let mut inbox = Inbox::default();
     let login = async {
         target.controllers[addresses.controller].runs().await?;
-        login::admit(&target, addresses.controller, &mut inbox, &mut reader, &mut writer).await
+        login::admit(&target, addresses, &mut inbox, &mut reader, &mut writer).await
     };
     let admitted = match timeout(LOGIN_TIMEOUT, login).await {
         Ok(Ok(admitted)) => admitted,

@@ -106,6 +106,26 @@ pub struct Faults {
     pub sector_bytes: u32,
     /// There is room for this many registrations.
     pub registrations_max: u32,
+    /// The disk names a vendor that no node knows, and answers PREEMPT AND ABORT without waiting for any write.
+    // Off, since each failover then costs resets. Turn it on to test the proofs of a fence on a disk that nodes do not
+    // know. See `journal/decisions/proving-a-fence.md`, for the next two as well.
+    pub preempts_without_waiting: bool,
+    /// A session's name and ISID are refused to another machine, as by an array that has a secret for each. On the
+    /// loopback network, where an address tells nothing, they are refused while that session is connected.
+    // Off, since `mkfs` refuses such a disk. Turn it on afterwards, to test a fence that cannot end a session.
+    pub refuses_takeovers: bool,
+    /// The disk says that its write cache is volatile. Otherwise it does not say.
+    // Off, since `mkfs` refuses a thin disk that does. Turn it on to test that.
+    pub declares_volatile_cache: bool,
+    /// The disk says that it is LIO, and like that gives a saved registration back only when its name logs in. The
+    /// reservation comes back with the registration that took it.
+    // Off, since nodes then use one portal group. Turn it on to test restarts of the disk. See
+    // `journal/bugs/a-reboot-of-lio-stopped-every-node.md`.
+    pub restarts_like_lio: bool,
+    /// A session that preempts the key which it had before gets that key back, as from an older copy of the registrations.
+    // Off, since each failover then costs resets. Turn it on to test the mark of a drain. See
+    // `journal/bugs/a-fence-missed-a-write-that-its-victim-was-draining.md`.
+    pub restores_older_keys: bool,
 }
 
 /// A range in which every command is delayed.
@@ -174,6 +194,11 @@ impl Default for Faults {
             aborted_command_rate: 0.0,
             sector_bytes: SECTOR as u32,
             registrations_max: crate::reservations::REGISTRATIONS_MAX,
+            preempts_without_waiting: false,
+            refuses_takeovers: false,
+            declares_volatile_cache: false,
+            restarts_like_lio: false,
+            restores_older_keys: false,
         }
     }
 }
@@ -210,11 +235,38 @@ impl Faults {
         }
     }
 
+    /// These faults, with a weaker fence for three seeds in 32. The seed's number decides and no dice do, so that the
+    /// other seeds play as they would without. Nodes learn the vendor as they connect, so set them before that.
+    #[must_use]
+    pub fn with_weak_fence(self, seed: u64, controllers: u16) -> Faults {
+        match (seed % 32, controllers) {
+            // With more, a failover would last for minutes.
+            (7 | 9, 1) => Faults { preempts_like_lio: true, restarts_like_lio: true, ..self },
+            (7, _) => Faults { restores_older_keys: true, ..self },
+            (9 | 13, _) => {
+                Faults { preempts_without_waiting: true, refuses_takeovers: seed % 64 >= 32, ..self }
+            }
+            _ => self,
+        }
+    }
+
     /// These faults, with the named fields replaced.
     pub fn changed(&self, changes: Map<String, Value>) -> serde_json::Result<Faults> {
         let mut fields: Map<String, Value> = serde_json::from_value(serde_json::to_value(self)?)?;
         fields.extend(changes);
         serde_json::from_value(fields.into())
+    }
+
+    pub(crate) fn is_lio(&self) -> bool {
+        self.preempts_like_lio || self.restarts_like_lio
+    }
+
+    pub(crate) fn vendor(&self) -> &'static [u8; 8] {
+        match (self.is_lio(), self.preempts_without_waiting) {
+            (true, _) => b"LIO-ORG ",
+            (false, true) => b"UNKNOWN ",
+            (false, false) => b"ALLMEND ",
+        }
     }
 
     pub(crate) fn slowness(&self, range: &Range<u64>) -> Duration {

@@ -1,6 +1,7 @@
 //! The target's side of a login: who is there, whether they know the secret, and how data will move.
 
 use std::io;
+use std::net::SocketAddr;
 
 use allmend_iscsi::wire::chap::Challenge;
 use allmend_iscsi::wire::framing::{Inbox, Outbox, SEGMENT_BYTES_MAX};
@@ -10,7 +11,7 @@ use allmend_iscsi::wire::{chap, violation};
 use bytes::Bytes;
 use tokio::io::{AsyncRead, AsyncWrite};
 
-use crate::connection::QUEUE_DEPTH;
+use crate::connection::{Addresses, QUEUE_DEPTH};
 use crate::reservations::Port;
 use crate::target::Target;
 use crate::{Faults, TARGET_NAME, controller};
@@ -46,6 +47,7 @@ enum Authentication {
 struct Login<'a> {
     target: &'a Target,
     controller: usize,
+    peer: SocketAddr,
     authentication: Authentication,
     /// Who is logging in, known from the first request on. The inner `None` is a discovery session.
     identity: Option<Option<Port>>,
@@ -60,7 +62,7 @@ struct Login<'a> {
 /// Takes a new connection through its login.
 pub(crate) async fn admit(
     target: &Target,
-    controller: usize,
+    Addresses { controller, peer, .. }: Addresses,
     inbox: &mut Inbox,
     reader: &mut (impl AsyncRead + Unpin),
     writer: &mut (impl AsyncWrite + Unpin),
@@ -69,6 +71,7 @@ pub(crate) async fn admit(
     let mut login = Login {
         target,
         controller,
+        peer,
         authentication,
         identity: None,
         limits: Limits::default(),
@@ -134,7 +137,12 @@ impl Login<'_> {
         }
         let keys = Keys::parse(&std::mem::take(text));
         if self.identity.is_none() {
-            self.identity = Some(identify(&keys, request.isid(), self.controller)?);
+            let port = self.identity.insert(identify(&keys, request.isid(), self.controller)?);
+            if self.faults.refuses_takeovers
+                && port.as_ref().is_some_and(|port| self.target.is_takeover(port, self.peer))
+            {
+                return Err(Refusal(0x0202, "a login under another initiator's name"));
+            }
             answer.push("TargetPortalGroupTag", controller::portal_group(self.controller, &self.faults));
             if self.target.is_private {
                 answer.push("TargetAlias", chap::PRIVATE_ALIAS);

@@ -23,6 +23,8 @@ pub(crate) struct Nexus {
     pub tally: Tally,
     /// The key that it has, or last had.
     pub key: AtomicU64,
+    /// The one that it had before that.
+    pub older_key: AtomicU64,
     gate: Mutex<()>,
     /// The [`Access`] that the reservation leaves it.
     access: AtomicU8,
@@ -54,6 +56,7 @@ impl Nexus {
             port,
             tally: Tally::default(),
             key: AtomicU64::new(key),
+            older_key: AtomicU64::new(0),
             gate: Mutex::default(),
             access: AtomicU8::new(access as u8),
             session: AtomicU64::new(0),
@@ -76,6 +79,13 @@ impl Nexus {
         self.drain();
         self.tally.logins.add(1);
         (session, hung_up)
+    }
+
+    pub fn belongs_to_another_than(&self, peer: SocketAddr) -> bool {
+        held(self.connection.lock()).as_ref().is_some_and(|last| {
+            let is_connected = last.hang_up.as_ref().is_some_and(|hang_up| !hang_up.is_closed());
+            last.peer.ip() != peer.ip() || (peer.ip().is_loopback() && is_connected)
+        })
     }
 
     pub fn hang_up(&self) {

@@ -57,6 +57,12 @@ pub(crate) struct Reservations {
     pub aptpl: bool,
     pub keys: BTreeMap<Port, u64>,
     pub reservation: Option<Reservation>,
+    /// The registration to which LIO would tie the reservation. It is saved behind the rest, where older records end.
+    #[serde(skip)]
+    anchor: Option<Port>,
+    /// Whether a port that preempts its own key keeps its registration, as on LIO.
+    #[serde(skip)]
+    pub spares_preempter: bool,
 }
 
 /// A PERSISTENT RESERVE OUT command.
@@ -77,6 +83,34 @@ pub(crate) struct Effects {
 }
 
 impl Reservations {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(self, &self.anchor)).expect("plain data")
+    }
+
+    pub fn decode(record: &[u8]) -> postcard::Result<Self> {
+        let (state, rest) = postcard::take_from_bytes(record)?;
+        let mut state =
+            Self { anchor: if rest.is_empty() { None } else { postcard::from_bytes(rest)? }, ..state };
+        state.keep_anchored(None);
+        Ok(state)
+    }
+
+    /// Takes from those that are `asleep` what has the name of `port` at its controller, under any ISID.
+    pub fn wake(&mut self, asleep: &mut Self, port: &Port) {
+        let is_named = |other: &Port| (&other.name, other.controller) == (&port.name, port.controller);
+        self.keys.extend(asleep.keys.extract_if(.., |other, _| is_named(other)));
+        self.aptpl |= asleep.aptpl && !self.keys.is_empty();
+        if let Some(anchor) = asleep.anchor.take_if(|anchor| is_named(anchor)) {
+            (self.anchor, self.reservation) = (Some(anchor), asleep.reservation.take());
+        }
+    }
+
+    /// Replaces an anchor that has gone: by `heir`, or else by any registration.
+    fn keep_anchored(&mut self, heir: Option<&Port>) {
+        let mut ports = self.anchor.iter().chain(heir).chain(self.keys.keys());
+        self.anchor = ports.find(|port| self.is_holder(port)).cloned();
+    }
+
     pub fn access(&self, port: &Port) -> Access {
         match &self.reservation {
             None => Access::Write,
@@ -117,7 +151,7 @@ impl Reservations {
             self.generation = self.generation.wrapping_add(1);
         }
         let kind = change.kind.ok_or(Sense::INVALID_FIELD);
-        match change.action {
+        let effects = match change.action {
             action::REGISTER | action::REGISTER_AND_IGNORE => self.register(port, change),
             action::RESERVE => self.reserve(port, kind?),
             action::RELEASE => self.release(port, change.kind),
@@ -127,7 +161,9 @@ impl Reservations {
                 Ok(Effects { notice: Some(Sense::RESERVATIONS_PREEMPTED), ..Effects::default() })
             }
             _ => Err(Sense::INVALID_FIELD.into()),
-        }
+        };
+        self.keep_anchored(Some(port));
+        effects
     }
 
     fn register(&mut self, port: &Port, change: &Change) -> Result<Effects, Failure> {
@@ -180,8 +216,9 @@ impl Reservations {
         }
         // A port that takes the reservation keeps its own registration. One that does not can preempt
         // itself.
+        let is_spared = takes_reservation || self.spares_preempter;
         let is_victim = |other: &Port, other_key: &mut u64| {
-            (key == 0 || *other_key == key) && !(takes_reservation && other == port)
+            (key == 0 || *other_key == key) && !(is_spared && other == port)
         };
         let preempted = self.keys.extract_if(.., is_victim).map(|(victim, _)| victim).collect();
         let mut effects = Effects { preempted, notice: None };

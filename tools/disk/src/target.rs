@@ -53,6 +53,8 @@ pub(crate) struct Target {
 
 struct Ports {
     reservations: Arc<Reservations>,
+    /// What was saved, and has not come back yet. See [`Faults::restarts_like_lio`].
+    asleep: Reservations,
     nexuses: BTreeMap<Port, Arc<Nexus>>,
     /// The counters of the ports that have been forgotten.
     forgotten: Counters,
@@ -67,9 +69,14 @@ impl Target {
         faults: Faults,
         seed: u64,
     ) -> io::Result<Target> {
-        let reservations = match &store.load_record()[..] {
-            [] => Arc::default(),
-            record => Arc::new(postcard::from_bytes(record).map_err(io::Error::other)?),
+        let mut reservations = match &store.load_record()[..] {
+            [] => Reservations::default(),
+            record => Reservations::decode(record).map_err(io::Error::other)?,
+        };
+        let asleep = if faults.restarts_like_lio {
+            std::mem::take(&mut reservations)
+        } else {
+            Reservations::default()
         };
         Ok(Target {
             medium: Medium::new(store),
@@ -81,7 +88,8 @@ impl Target {
             protocol_errors: AtomicU64::new(0),
             changing: Mutex::default(),
             ports: Mutex::new(Ports {
-                reservations,
+                reservations: Arc::new(reservations),
+                asleep,
                 nexuses: BTreeMap::new(),
                 forgotten: Counters::default(),
             }),
@@ -96,7 +104,7 @@ impl Target {
 
     /// The nexus of `port`, which is made at its first login.
     pub fn nexus(&self, port: Port) -> Arc<Nexus> {
-        let Ports { reservations, nexuses, forgotten } = &mut *held(self.ports.lock());
+        let Ports { reservations, nexuses, forgotten, .. } = &mut *held(self.ports.lock());
         if nexuses.len() >= PORTS_MAX {
             let idle = nexuses.extract_if(.., |_, nexus| Arc::strong_count(nexus) == 1);
             idle.for_each(|(_, nexus)| *forgotten += &nexus.tally.read());
@@ -106,6 +114,22 @@ impl Target {
             Arc::new(Nexus::new(port.clone(), reservations.access(port), key))
         };
         nexuses.entry(port).or_insert_with_key(new).clone()
+    }
+
+    /// Gives back what was saved under the name of `port`, which is logging in.
+    pub fn wake(&self, port: &Port) {
+        if held(self.ports.lock()).asleep.keys.is_empty() {
+            return;
+        }
+        let _changing = held(self.changing.lock());
+        let Ports { reservations, asleep, nexuses, .. } = &mut *held(self.ports.lock());
+        Arc::make_mut(reservations).wake(asleep, port);
+        nexuses.values().for_each(|nexus| nexus.set_access(reservations.access(&nexus.port)));
+    }
+
+    /// Whether a login as `port` from `peer` would take over somebody else's session.
+    pub fn is_takeover(&self, port: &Port, peer: SocketAddr) -> bool {
+        held(self.ports.lock()).nexuses.get(port).is_some_and(|nexus| nexus.belongs_to_another_than(peer))
     }
 
     pub fn nexuses(&self) -> Vec<Arc<Nexus>> {
@@ -128,8 +152,15 @@ impl Target {
         by.check(ticket, Access::Nothing)?;
         let old = self.reservations();
         let mut new = Reservations::clone(&old);
+        let faults = self.faults();
+        new.spares_preempter = faults.is_lio();
         let effects = new.apply(&by.port, change)?;
-        if new.keys.len() > old.keys.len().max(held(self.faults.lock()).registrations_max as usize) {
+        let has_preempted_its_older_key =
+            !effects.preempted.is_empty() && change.other_key == by.older_key.load(SeqCst);
+        if faults.restores_older_keys && has_preempted_its_older_key && change.other_key != 0 {
+            new.keys.insert(by.port.clone(), change.other_key);
+        }
+        if new.keys.len() > old.keys.len().max(faults.registrations_max as usize) {
             return Err(Sense::TOO_MANY_REGISTRATIONS.into());
         }
         if old.aptpl || new.aptpl {
@@ -157,13 +188,15 @@ impl Target {
                 }
             }
         }
-        new.keys.get(&by.port).into_iter().for_each(|&key| by.key.store(key, SeqCst));
+        if let Some(&key) = new.keys.get(&by.port).filter(|key| **key != by.key.load(SeqCst)) {
+            by.older_key.store(by.key.swap(key, SeqCst), SeqCst);
+        }
         ports.reservations = Arc::new(new);
         Ok(preempted)
     }
 
     fn save(&self, reservations: &Reservations) -> io::Result<()> {
-        let record = reservations.aptpl.then(|| postcard::to_stdvec(reservations).expect("plain data"));
+        let record = reservations.aptpl.then(|| reservations.encode());
         self.medium.store.save_record(&record.unwrap_or_default())
     }
 

@@ -32,7 +32,7 @@ pub(super) fn inquiry(
         (1, page) => {
             let is_other_lun = controller.is_some_and(|index| faults.other_lun_at.contains(&index));
             let serial = if is_other_lun { !store.serial() } else { store.serial() };
-            let mut data = product_page(page, serial).ok_or(Sense::INVALID_FIELD)?;
+            let mut data = product_page(page, serial, faults).ok_or(Sense::INVALID_FIELD)?;
             if let Some(index) = controller.filter(|_| page == 0x83) {
                 // Two more designators: the target port's number, and its group's.
                 let (port, group) =
@@ -77,14 +77,16 @@ fn standard_inquiry(vendor: &[u8; 8], has_alua: bool) -> Vec<u8> {
 }
 
 /// A page of vital product data, with room left for its header.
-fn product_page(page: u8, serial: u64) -> Option<Vec<u8>> {
+fn product_page(page: u8, serial: u64, faults: &Faults) -> Option<Vec<u8>> {
     const LOCAL_NAME: u64 = 3 << 60;
     let transfer_sectors_max = SEGMENT_BYTES_MAX as u64 / SECTOR;
     Some(match page {
+        0x00 if faults.declares_volatile_cache => vec![0, 0, 0, 0, 0x00, 0x80, 0x83, 0x86, 0xb0, 0xb1, 0xb2],
         0x00 => vec![0, 0, 0, 0, 0x00, 0x80, 0x83, 0xb0, 0xb1, 0xb2],
         0x80 => format!("\0\0\0\0{serial:016x}").into_bytes(),
         // One binary designator, of the NAA kind.
         0x83 => fields(16, &[(4, 4, 0x0103_0008), (8, 8, LOCAL_NAME | serial >> 4)]),
+        0x86 if faults.declares_volatile_cache => fields(64, &[(6, 1, 1)]),
         0xb0 => fields(
             64,
             &[

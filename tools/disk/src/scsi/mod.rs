@@ -91,6 +91,7 @@ pub(crate) struct Session {
 impl Session {
     /// Returns once nothing of the port's last session can still take effect.
     pub fn begin(target: &Arc<Target>, port: Port, peer: SocketAddr) -> (Rc<Session>, oneshot::Receiver<()>) {
+        target.wake(&port);
         let nexus = target.nexus(port);
         let (number, hung_up) = nexus.begin_session(peer);
         if number > 1 {
@@ -191,7 +192,7 @@ impl Task {
         // These three answer whatever state the unit is in.
         match cdb.op() {
             op::INQUIRY => {
-                let vendor = if self.faults.preempts_like_lio { b"LIO-ORG " } else { b"ALLMEND " };
+                let vendor = self.faults.vendor();
                 return describe::inquiry(
                     cdb,
                     store,

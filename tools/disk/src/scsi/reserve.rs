@@ -61,7 +61,8 @@ impl Task {
         } else {
             apply()?
         };
-        if action == action::PREEMPT_AND_ABORT && !self.faults.preempts_like_lio {
+        let waits = !(self.faults.preempts_like_lio || self.faults.preempts_without_waiting);
+        if action == action::PREEMPT_AND_ABORT && waits {
             self.session.target.backend.drain(|port| preempted.contains(port)).await;
         }
         Ok(Done::took(PARAMETER_BYTES))
