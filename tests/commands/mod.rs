@@ -1,5 +1,6 @@
 //! Each command, as an administrator meets it.
 
+mod check_disk;
 mod disk;
 mod fsck;
 mod growing;

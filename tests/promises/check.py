@@ -109,11 +109,15 @@ class Run:
             self.processes.append(process := subprocess.Popen(command, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE if piped else out, stderr=subprocess.STDOUT, **kw))
         return process
 
-    def start_disk(self, directory="disk"):
+    def start_disk(self, directory="disk", is_formatted=True):
         self.server = self.spawn("disk", ALLMEND, "disk", "serve", "--dir", f"{self.dir}/{directory}", "--size", self.scene.size, *self.scene.disk_options, "--preset", opts.preset, "--seed", str(random.randrange(1 << 30)),
                                  "--listen", "10.9.0.1:3260", "--listen", "10.9.0.1:3261")
         if not wait_for(30, lambda: sh(ALLMEND, "disk", "stats", "--dir", f"{self.dir}/{directory}", ok=False).returncode == 0): raise RuntimeError("the disk did not start")
         if self.scene.bad: self.scene.spoil()
+        if is_formatted: self.add_late_faults(directory)
+
+    def add_late_faults(self, directory="disk"):
+        if self.scene.faults_after_mkfs: sh(ALLMEND, "disk", "faults", "--dir", f"{self.dir}/{directory}", *self.scene.faults_after_mkfs)
 
     def guest(self, path, *options):
         """One more node, without clients."""
@@ -210,7 +214,7 @@ class Run:
 
     def play(self):
         first, self.generations = self.nodes[0], (opts.seconds + 150) // jobs.PERIOD
-        if not opts.local: self.start_disk(), sh(self.scene.program(first), "mkfs", URL, "--slots", opts.nodes + 4, "--journal-size", SCENE.journal_size)
+        if not opts.local: self.start_disk(is_formatted=False), sh(self.scene.program(first), "mkfs", URL, "--slots", opts.nodes + 4, "--journal-size", SCENE.journal_size), self.add_late_faults()
         for node in self.nodes: node.mount()
         free = os.statvfs(first.path).f_bfree
         if not all(self.once(node, "setup") for node in self.nodes[:len(opts.local or "1")]): raise RuntimeError("the set-up failed")

@@ -26,6 +26,7 @@ def wait_for(seconds, test):
 class Scene:
     """The round without a script: faults at random."""
     size, journal_size, loads, disk_options, mount_options = "1T", "16M", None, [], []
+    faults_after_mkfs = []  # Those for which `mkfs` would refuse the disk.
     also = {}  # For a promise that the judge checks in any round, the promise that it stands for in this scene.
 
     def __init__(self, run, kinds):
@@ -353,7 +354,7 @@ class Unseen(Scene):
 
 class NoResets(Scene):
     """The usual faults, on an array that refuses to reset its logical unit."""
-    loads, disk_options = ORDINARY_LOADS, ["--fault", "refuses_resets=true"]
+    loads, faults_after_mkfs = ORDINARY_LOADS, ["refuses_resets=true"]
 
 
 class FinePrint(Scene):

@@ -1,6 +1,7 @@
 //! The `allmend` command. Each subcommand lives in a file of its name.
 
 mod bench;
+mod check_disk;
 mod connect;
 mod disk;
 mod features;
@@ -47,6 +48,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Args),
+    CheckDisk(check_disk::Args),
     Disk(disk::Args),
     Features(features::Args),
     Fence(fence::Args),
@@ -67,6 +69,7 @@ impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Bench(args) => bench::run(args),
+            Command::CheckDisk(args) => check_disk::run(args),
             Command::Disk(args) => disk::run(args),
             Command::Features(args) => features::run(args),
             Command::Fence(args) => fence::run(args),

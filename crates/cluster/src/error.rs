@@ -11,8 +11,10 @@ use allmend_format::{NodeId, Protocols, Slot};
 pub enum Error {
     #[error(transparent)]
     Disk(#[from] allmend_device::Error),
-    #[error("this disk cannot fence a failed node, because it lacks {0}; use a target that has it")]
-    CannotFence(&'static str),
+    #[error("this disk cannot fence a failed node, because it lacks {need}. {why}")]
+    CannotFence { need: &'static str, why: String },
+    #[error("other software is registered with this disk; stop it there first")]
+    RegisteredByOthers,
     #[error("other software holds a reservation on this disk; release it there first")]
     ReservedByOthers,
     #[error(

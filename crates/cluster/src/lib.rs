@@ -21,9 +21,10 @@ mod sectors;
 mod stats;
 mod view;
 
+pub use admin::check_disk::{Room, check_can_fence, prove_can_fence, read_claims, run_trials};
 pub use admin::exclusive::Exclusive;
 pub use admin::mend::{Mended, Mending, unwritable_sectors};
-pub use admin::mkfs::{check_can_fence, format_disk, take_blank_disk};
+pub use admin::mkfs::{check_nobody_beats, format_disk, take_blank_disk};
 pub use admin::mounted::check_nobody_lives;
 pub use admin::status::{SlotState, SlotStatus, Status, status};
 pub use cluster::Cluster;

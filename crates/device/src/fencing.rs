@@ -10,10 +10,10 @@ use crate::{Result, SECTOR_BYTES};
 /// A sector in which a fence of this handle would show.
 pub struct Witness {
     /// Where it lies.
-    pub offset: u64,
+    pub offset: Cell<u64>,
     /// What its contents mean, given what `durable` was when the read was sent.
     pub testify: Box<Testify>,
-    /// For an owner that keeps writing the sector: the number of its last write that is known to be durable.
+    /// For an owner that keeps writing the sector: a number for its last write that is known to be durable.
     pub durable: Cell<u64>,
     /// Whether a fence shows there before the key is touched. If it shows none, a key that the array has lost may be
     /// registered again.
@@ -34,6 +34,21 @@ pub enum Testimony {
     /// The sector is damaged, so the key alone decides.
     Unclear,
 }
+
+/// A sector in which a handle tells its fencers that it is *draining*: it has taken a lost path's registration, and
+/// is waiting for that path's writes. No fencer's preemption would wait for those.
+pub struct DrainMark {
+    /// Where it lies.
+    pub offset: u64,
+    /// Gives what is to replace the sector, so that it says whether the handle is draining. That must differ from all
+    /// that the sector has held, so that no compare-and-write that was lost with its connection can undo it.
+    /// It fails if the sector shows a fence, or is damaged.
+    pub rewrite: Box<Rewrite>,
+    /// Whether the sector says already that the handle is not draining. If not, the handle has it say so when it can.
+    pub is_clear: bool,
+}
+
+type Rewrite = dyn Fn(&[u8; SECTOR_BYTES], bool) -> Result<[u8; SECTOR_BYTES], Testimony>;
 
 /// How a preemption ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -91,7 +106,8 @@ pub trait Fencing {
     async fn end_sessions(&self, victim_key: u64) -> Result<()>;
 
     /// Whether the disk may have given `victim_key` back to a node that was waiting for a write on a path without a
-    /// registration. No preemption would wait for that write. Ask before preempting.
+    /// registration. No preemption would wait for that write. Ask before preempting a victim that keeps no
+    /// [`DrainMark`].
     async fn may_hide_a_write(&self, victim_key: u64) -> Result<bool>;
 
     /// Fences whoever is registered under `victim_key`, on all its paths.
@@ -107,6 +123,10 @@ pub trait Fencing {
     /// Takes the write-exclusive, all-registrants reservation. It succeeds if that already stands.
     async fn reserve(&self) -> Result<()>;
 
+    /// Sees to it that a disk which restarts gives back the reservation that the sentinel holds. The handle that
+    /// registered `sentinel_key` may be unable to write afterwards.
+    async fn anchor_reservation(&self, sentinel_key: u64) -> Result<()>;
+
     /// Whether that reservation stands.
     async fn is_reserved(&self) -> Result<bool>;
 
@@ -119,6 +139,12 @@ pub trait Fencing {
     /// Until `witness` is dropped, it is read before anything else is sent after a login or a pause. If it shows a
     /// fence, writes fail for good, even if the disk has this handle's key again.
     fn heed(&self, witness: &Rc<Witness>);
+
+    /// Whether writes fail because a witness has shown that the disk was put back to an earlier state.
+    fn has_been_put_back(&self) -> bool;
+
+    /// Until `mark` is dropped, it is written before each drain and after it.
+    fn keep_mark(&self, mark: &Rc<DrainMark>);
 
     /// What the disk claims to support.
     async fn capabilities(&self) -> Result<Capabilities>;

@@ -13,6 +13,7 @@
 mod error;
 mod fencing;
 mod stats;
+mod trials;
 
 use std::net::IpAddr;
 use std::rc::Rc;
@@ -21,8 +22,9 @@ use async_trait::async_trait;
 use bytes::Bytes;
 
 pub use error::{Error, Result};
-pub use fencing::{Capabilities, Fencing, Preempt, Testimony, Witness};
+pub use fencing::{Capabilities, DrainMark, Fencing, Preempt, Testimony, Witness};
 pub use stats::{PathState, PathStatus, Stats};
+pub use trials::{Finding, Trials, Verdict};
 
 /// The unit of every offset and length, and the most that a disk writes atomically.
 pub const SECTOR_BYTES: usize = 512;
@@ -42,7 +44,7 @@ pub enum Swap {
 
 /// One node's access to the shared disk. Offsets and lengths are in bytes, and are whole sectors.
 #[async_trait(?Send)]
-pub trait Device: Fencing {
+pub trait Device: Fencing + Trials {
     /// Reads any number of sectors.
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes>;
 

@@ -67,6 +67,26 @@ pub struct Control {
     pub recoveries: u32,
     /// The last of those recoveries.
     pub last_recovery: Option<Recovery>,
+    /// Whether the tenant is waiting for the writes of a lost path. It comes last, where a sector without it has zeros.
+    pub drains: Drains,
+}
+
+/// Counts a tenant's marks: it is odd while that is draining a lost path, and even otherwise. Zero says nothing, and is
+/// all that a volume without [`Feature::DrainMarks`](crate::Feature::DrainMarks) has.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Drains(u32);
+
+impl Drains {
+    /// `None` if the tenant keeps no mark.
+    pub fn is_draining(self) -> Option<bool> {
+        (self.0 != 0).then_some(self.0 % 2 == 1)
+    }
+
+    /// The next count that says so.
+    #[must_use]
+    pub fn next(self, is_draining: bool) -> Self {
+        Self(self.0.wrapping_add(if (self.0 % 2 == 1) == is_draining { 2 } else { 1 }))
+    }
 }
 
 /// The incarnation that has a slot.
@@ -146,6 +166,11 @@ impl Control {
     /// The incarnation that has `slot`, whose sector this is, or that will have it next.
     pub fn node_in(&self, slot: Slot) -> NodeId {
         NodeId { slot, generation: self.generation }
+    }
+
+    /// Whether `node` has the slot, and nobody has set out to fence it.
+    pub fn is_unfenced(&self, node: NodeId) -> bool {
+        self.tenant_if(node).is_some_and(|tenant| !tenant.fenced && tenant.fencers == Fencers::None)
     }
 
     /// The slot's tenant, if that is still the incarnation `node`.
@@ -280,6 +305,7 @@ mod tests {
                 recoverer: Some(Writer { key, node: Some(node) }),
             }),
             recoveries: u32::MAX,
+            drains: Drains(u32::MAX),
             last_recovery: Some(Recovery {
                 generation: u32::MAX,
                 dead: name.clone(),

@@ -70,7 +70,7 @@ pub use error::{Error, Lack, Result, VolumeError};
 pub use interrupt::Interrupt;
 pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;
-pub use mkfs::{mkfs, mkfs_for, read_either_place, read_superblock};
+pub use mkfs::{find_occupant, mkfs, mkfs_for, read_either_place, read_superblock};
 pub use mount::Config;
 pub use names::{LINKS_MAX, Place, Presence};
 pub use permissions::{ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};

@@ -73,11 +73,17 @@ pub async fn mkfs_for(
     };
     match find_old(disk, &superblock, force).await? {
         Some(_) if !force => return Err(VolumeError::Overtaken),
-        // Its key stays registered, and becomes the new volume's sentinel.
-        Some(old) => drop(Exclusive::take_and_mend(disk, &old).await?),
+        Some(old) => {
+            // It is dropped and not released, so its key stays, and becomes the new volume's sentinel.
+            let hold = Exclusive::take_and_mend(disk, &old).await?;
+            if let Err(error) = allmend_cluster::prove_can_fence(disk).await {
+                hold.release().await?;
+                return Err(error.into());
+            }
+        }
         None => allmend_cluster::take_blank_disk(disk, &superblock, is_still_blank).await?,
     }
-    allmend_cluster::format_disk(disk, &superblock).await?;
+    let sentinel = allmend_cluster::format_disk(disk, &superblock).await?;
     disk.write(0, vec![0; BLOCK_BYTES].into()).await?;
     match disk.write(Superblock::STAND_IN_OFFSET, vec![0; SECTOR_BYTES].into()).await {
         Err(allmend_device::Error::Medium(_)) => {}
@@ -89,7 +95,15 @@ pub async fn mkfs_for(
     disk.write(superblock.root().block().offset(), root(&superblock, owner).sealed(superblock.seal_key))
         .await?;
     write_superblock(disk, &superblock).await?;
+    disk.anchor_reservation(sentinel.0).await?;
     Ok(superblock)
+}
+
+/// What `disk` holds that `mkfs` would destroy only by force, in words. It fails if nodes are running there.
+pub async fn find_occupant(disk: &Disk) -> Result<Option<&'static str>, VolumeError> {
+    let layout = Superblock::plan(disk.capacity_bytes(), Plan::default(), env::random)?;
+    allmend_cluster::check_nobody_beats(disk, &layout).await?;
+    Ok(occupant::find(disk, &layout).await?)
 }
 
 /// The superblock in sector 0, if there is one. Without `force`, it fails if the disk holds anything that is known.

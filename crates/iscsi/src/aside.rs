@@ -3,12 +3,12 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::timeout;
+use allmend_env::{now, timeout};
 
 use crate::disk::Owned;
 use crate::login::Portal;
 use crate::path::{Path, State};
-use crate::queue::{Reply, Request};
+use crate::queue::{Lane, Reply, Request};
 use crate::session::Session;
 
 const LOGIN_MAX: Duration = Duration::from_millis(2500);
@@ -24,10 +24,24 @@ impl Aside {
     pub async fn open(main: &Session, beside: &Path, portal: Portal) -> Option<Aside> {
         let session = Owned(Rc::default());
         let _ = session.0.identity.set(main.identity.get()?.clone());
+        session.0.on_trial_until.set(now() + LOGIN_MAX);
         session.0.add_path(portal, beside.port.borrow().clone(), None);
         let path = session.0.paths.borrow().first()?.clone();
         let _ = timeout(LOGIN_MAX, session.0.until(|| path.state.get() != State::Untried)).await;
         path.is_up().then_some(Aside { session, path })
+    }
+
+    /// Sends `request` again as often as the connection ends.
+    pub async fn send(&self, request: Request) -> Reply {
+        self.session.0.submit(self.session.0.lun(), Lane::Urgent, request).await
+    }
+
+    pub fn session(&self) -> &Session {
+        &self.session.0
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
     }
 
     /// If the connection ends first, the result is [`Error::Closed`](crate::Error::Closed).

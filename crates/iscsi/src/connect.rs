@@ -99,7 +99,8 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
         add_discovered(session, &first_path, discovered).await;
         await_logins(session, STRAGGLER_TIMEOUT, |_| true).await;
         let unit = Unit::probe(session).await?;
-        choose(session, if unit.fences_by_name { Rule::OneGroup } else { Rule::AtMost(options.paths) }).await;
+        let needs_one_group = session.vendor.get().waits_only_in_logins();
+        choose(session, if needs_one_group { Rule::OneGroup } else { Rule::AtMost(options.paths) }).await;
         Ok::<_, Error>(unit)
     };
     let unit = timeout(PROBE_TIMEOUT, open)
@@ -205,7 +206,7 @@ async fn choose(session: &Rc<Session>, rule: Rule) {
         let _ = timeout(STRAGGLER_TIMEOUT, join_all(states)).await;
         if rule == Rule::OneGroup {
             tracing::info!(
-                "this disk is Linux's LIO, which cannot end the writes of a portal group that is lost; using one \
+                "this disk is Linux's LIO or FreeBSD's target, which cannot end the writes of a portal group that is lost; using one \
                  portal group, and another only when that has been away for --disk-command-timeout"
             );
         }

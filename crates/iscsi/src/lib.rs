@@ -8,10 +8,14 @@
 //! session, alua       which path a command takes, and which answers are final
 //! registrar, keys     which paths may write, and when a write on a lost one can no longer land
 //! vetting             whether the volume shows a fence that the disk has forgotten
-//! suspects            whether another node's key may be one that the disk has given back
 //! choice              which paths are used, and which are spares
 //! path, identity      logging in again and again, and checking what answers
 //! login, negotiation  one login
+//! reinstate, vendor   ending another node's sessions, and what else proves that its writes have ended
+//! sentinel            getting the reservation back from a disk that has restarted
+//! trials              trying all that on a disk, before a volume relies on it
+//! drain_mark          telling fencers that this node waits for a write on a lost path
+//! suspects            guessing the same of a node that does not tell
 //! connection, queue   one TCP stream, and whose turn it is there
 //! ```
 
@@ -21,6 +25,7 @@ mod choice;
 mod connect;
 mod connection;
 mod disk;
+mod drain_mark;
 mod identity;
 mod keys;
 mod login;
@@ -32,13 +37,16 @@ mod registrar;
 mod reinstate;
 mod reservations;
 mod reset;
+mod sentinel;
 mod session;
 mod suspects;
+mod trials;
 mod url;
+mod vendor;
 mod vetting;
 pub mod wire;
 
-pub use allmend_device::{Disk, Error, Preempt, Result, SECTOR_BYTES, Stats, Swap};
+pub use allmend_device::{Disk, Error, Finding, Preempt, Result, SECTOR_BYTES, Stats, Swap, Verdict};
 pub use connect::{Options, connect};
 pub use keys::PATHS_MAX;
 pub use url::{Address, Url};

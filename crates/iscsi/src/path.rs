@@ -226,7 +226,8 @@ impl Path {
         while let Some(logged_in) = link {
             self.come_up(&session);
             let (ending, unanswered) = Connection::serve(&session, &self, logged_in).await;
-            let (was_meant, lost) = (self.state.get() == State::HangingUp, now());
+            let lost = now();
+            let was_meant = self.state.get() == State::HangingUp || lost < session.on_trial_until.get();
             let is_silent = ending.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
             self.go_down(&session, unanswered, if is_silent { lost } else { lost + LOGIN_PATIENCE });
             let Err(error) = ending else { return };
@@ -329,7 +330,7 @@ impl Path {
             let is_refused = outcome.as_ref().is_err_and(|error| error.kind() == UNAUTHORIZED);
             match outcome.map_err(|error| error.to_string()) {
                 Ok(link) => return link,
-                Err(error) if error == reported => {}
+                Err(error) if error == reported || now() < session.on_trial_until.get() => {}
                 Err(error) => {
                     tracing::warn!("still waiting for the disk at {}: {error}", self.portal);
                     reported = error;
@@ -371,9 +372,8 @@ impl Path {
             return Ok(None);
         }
         self.controller.set(controller);
-        if session.fence.get() == Fence::ReliedOn
-            && !keys::is_fence(&link.ask(session.lun(), &keys::read_reservation()).await?)
-        {
+        let read = async || link.ask(session.lun(), &keys::read_reservation()).await;
+        if session.fence.get() == Fence::ReliedOn && !session.find_reservation(read).await? {
             session.fence.set(Fence::Lost);
             session.update();
             return Ok(None);

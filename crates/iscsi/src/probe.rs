@@ -7,6 +7,7 @@ use bytes::Bytes;
 use crate::identity::Identity;
 use crate::queue::{Lane, Request};
 use crate::session::Session;
+use crate::vendor::Vendor;
 use crate::wire::framing::SEGMENT_BYTES_MAX;
 use crate::wire::number;
 use crate::wire::scsi::{Cdb, action, encode_lun, op};
@@ -26,18 +27,17 @@ pub(crate) struct Unit {
     pub durability: Durability,
     /// Whether it fails to tell sessions of one name apart when it checks a write, as LIO does.
     pub fences_by_name: bool,
-    /// Whether it answers PREEMPT AND ABORT only once the victim's writes have ended. LIO does not.
-    pub preemption_waits: bool,
 }
 
 /// What it takes to make a write durable.
-#[derive(Clone, Copy, PartialEq)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub(crate) enum Durability {
     /// The write must have FUA set.
     Fua,
     /// Nothing, since the disk has no volatile cache. LIO then rejects FUA.
     Nothing,
     /// The write must be followed by a flush, since the disk has a cache and no FUA.
+    #[default]
     Flush,
 }
 
@@ -49,9 +49,12 @@ async fn inquire(session: &Session, lun: u64) -> Result<Bytes> {
     ask(session, lun, Cdb::new(op::INQUIRY, 0).with(3, 2, 36), 36).await
 }
 
+async fn ask_capacity(session: &Session, lun: u64) -> Result<Bytes> {
+    ask(session, lun, Cdb::new(op::SERVICE_ACTION_IN, action::READ_CAPACITY_16).with(10, 4, 32), 32).await
+}
+
 pub(crate) async fn read_capacity(session: &Session, lun: u64) -> Result<u64> {
-    let cdb = Cdb::new(op::SERVICE_ACTION_IN, action::READ_CAPACITY_16).with(10, 4, 32);
-    let capacity = ask(session, lun, cdb, 32).await?;
+    let capacity = ask_capacity(session, lun).await?;
     let sector_bytes = number(&capacity, 8, 4);
     if sector_bytes != SECTOR_BYTES as u64 {
         return Err(Error::SectorSize(sector_bytes));
@@ -85,7 +88,7 @@ impl Unit {
             Err(Error::Rejected(_)) => Bytes::new(),
             other => other?,
         };
-        let is_lio = inquire(session, lun).await?.get(8..15) == Some(b"LIO-ORG");
+        session.vendor.set(Vendor::of(&inquire(session, lun).await?));
         Ok(Unit {
             lun,
             capacity_bytes,
@@ -96,31 +99,59 @@ impl Unit {
             unmap_bytes_max: UNMAP_BYTES_MAX.min(number(&limits, 20, 4) * SECTOR_BYTES as u64),
             compares_and_writes: number(&limits, 5, 1) > 0,
             durability: durability(session, lun).await?,
-            fences_by_name: is_lio,
-            preemption_waits: !is_lio,
+            fences_by_name: session.vendor.get() == Vendor::Lio,
         })
     }
 }
 
 async fn durability(session: &Session, lun: u64) -> Result<Durability> {
-    const CACHING_PAGE: u64 = 0x08;
-    const HAS_FUA: u64 = 0x10;
-    const CACHES_WRITES: u64 = 0x04;
-    let cdb = Cdb::new(op::MODE_SENSE_6, 0).with(2, 1, CACHING_PAGE).with(4, 1, 255);
-    let modes = match ask(session, lun, cdb, 255).await {
-        // It will not say. A flush is right whatever the answer.
-        Err(Error::Rejected(_) | Error::Fenced) => return Ok(Durability::Flush),
-        other => other?,
-    };
-    let page = modes.get(4 + number(&modes, 3, 1) as usize..).unwrap_or_default();
-    let is_caching_page = page.len() > 2 && number(page, 0, 1) & 0x3f == CACHING_PAGE;
-    Ok(if number(&modes, 2, 1) & HAS_FUA != 0 {
-        Durability::Fua
-    } else if is_caching_page && number(page, 2, 1) & CACHES_WRITES == 0 {
-        Durability::Nothing
-    } else {
-        Durability::Flush
+    Ok(match Caching::probe(session, lun).await? {
+        Caching { has_fua: true, .. } => Durability::Fua,
+        Caching { may_cache_writes: false, .. } => Durability::Nothing,
+        _ => Durability::Flush,
     })
+}
+
+/// What the disk's caching page says. One that will not say is taken to need a flush, which is always right.
+struct Caching {
+    has_fua: bool,
+    may_cache_writes: bool,
+}
+
+impl Caching {
+    async fn probe(session: &Session, lun: u64) -> Result<Caching> {
+        const CACHING_PAGE: u64 = 0x08;
+        const HAS_FUA: u64 = 0x10;
+        const CACHES_WRITES: u64 = 0x04;
+        let cdb = Cdb::new(op::MODE_SENSE_6, 0).with(2, 1, CACHING_PAGE).with(4, 1, 255);
+        let modes = match ask(session, lun, cdb, 255).await {
+            Err(Error::Rejected(_) | Error::Fenced) => Bytes::new(),
+            other => other?,
+        };
+        let page = modes.get(4 + number(&modes, 3, 1) as usize..).unwrap_or_default();
+        let is_caching_page = page.len() > 2 && number(page, 0, 1) & 0x3f == CACHING_PAGE;
+        Ok(Caching {
+            has_fua: number(&modes, 2, 1) & HAS_FUA != 0,
+            may_cache_writes: !is_caching_page || number(page, 2, 1) & CACHES_WRITES != 0,
+        })
+    }
+}
+
+/// Whether the disk is thin and has its volatile write cache on. `None` if it does not say what kind its cache is.
+pub(crate) async fn is_thin_behind_a_volatile_cache(session: &Session, lun: u64) -> Result<Option<bool>> {
+    const IS_THIN: u64 = 0x80;
+    const EXTENDED_INQUIRY_PAGE: u64 = 0x86;
+    const VOLATILE: u64 = 0x01;
+    const NON_VOLATILE: u64 = 0x02;
+    let is_thin = number(&ask_capacity(session, lun).await?, 14, 1) & IS_THIN != 0;
+    if !is_thin || !Caching::probe(session, lun).await?.may_cache_writes {
+        return Ok(Some(false));
+    }
+    let cdb = Cdb::new(op::INQUIRY, 1).with(2, 1, EXTENDED_INQUIRY_PAGE).with(3, 2, 64);
+    match ask(session, lun, cdb, 64).await {
+        Err(Error::Rejected(_)) => Ok(None),
+        page => Ok(Some(number(&page?, 6, 1) & (VOLATILE | NON_VOLATILE) == VOLATILE)),
+    }
 }
 
 /// The LUN of the target's one disk.

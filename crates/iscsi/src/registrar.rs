@@ -12,6 +12,7 @@
 //! A drain takes a path's registration at once, and then waits for its writes. No fencer's preemption would wait for
 //! those, and a fencer trusts that if it finds the plain key. So **no path takes the plain key while a write may be
 //! outstanding on a path without a registration.** The fencer finds a draining key or none, and resets the unit.
+//! Since an array may give an older key back, a node with a slot also says so on the volume (see `drain_mark`).
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -23,6 +24,7 @@ use crate::keys::Proof;
 use crate::path::{Path, State};
 use crate::queue::{Reply, Request};
 use crate::session::Session;
+use crate::vendor::Vendor;
 use crate::{Error, Result, keys};
 
 /// The pause after a step that a lost connection, or a path that was not ready, cut short.
@@ -121,6 +123,7 @@ enum Step {
     Admit(Rc<Path>),
     Drain(Rc<Path>),
     Retire(Rc<Path>),
+    ClearMark(Rc<Path>),
     Unregister(Rc<Path>),
 }
 
@@ -141,6 +144,10 @@ impl Registrar {
         while !session.closed.get() && session.standing.borrow().needs_admission() {
             let outcome = match registrar.next_step() {
                 Some(Step::Admit(path)) => registrar.admit(&path).await,
+                Some(Step::Drain(path)) if session.marker.must_say(true) => {
+                    session.write_mark(&path, true).await
+                }
+                Some(Step::ClearMark(path)) => session.write_mark(&path, false).await,
                 Some(Step::Drain(path)) => registrar.drain(&path).await,
                 Some(Step::Retire(path)) => session.retire(&path, key).await,
                 Some(Step::Unregister(path)) => registrar.unregister(&path).await,
@@ -163,8 +170,10 @@ impl Registrar {
         let first = self.setbacks % paths.len();
         paths.rotate_left(first);
         let find = |fits: &dyn Fn(&Path) -> bool| paths.iter().find(|path| fits(path)).cloned();
+        let marker = &self.session.marker;
+        let can_mark = |path: &Path| !marker.must_say(true) || marker.can_use(path);
         // A path that came after a fence had begun could take a key, and its held writes, from under the fencer.
-        let may_preempt = |path: &Path| path.is_up() && self.session.is_vetted(path);
+        let may_preempt = |path: &Path| path.is_up() && self.session.is_vetted(path) && can_mark(path);
         if let Some(path) =
             find(&|path| path.is_draining() && may_preempt(path) && !self.must_hand_over(path))
         {
@@ -201,7 +210,12 @@ impl Registrar {
             _ => find(&|path| {
                 path.awaits_admission() && (path.may_be_registered() || !is_leaving || working.is_none())
             })
-            .map(Step::Admit),
+            .map(Step::Admit)
+            .or_else(|| {
+                let writer =
+                    find(&|path| is_working(path) && self.session.is_vetted(path) && marker.can_use(path));
+                writer.filter(|_| self.session.may_clear_mark()).map(Step::ClearMark)
+            }),
         }
     }
 
@@ -211,7 +225,16 @@ impl Registrar {
             Registration::Rejected { retry_at } => retry_at,
             _ => path.doubts.borrow().drain_at,
         };
-        let due = self.session.paths.borrow().iter().map(due).filter(|due| *due + RETRY_PAUSE > now()).min();
+        let mark_due = self.session.marker.retry_at.get();
+        let due = self
+            .session
+            .paths
+            .borrow()
+            .iter()
+            .map(due)
+            .chain(mark_due)
+            .filter(|due| *due + RETRY_PAUSE > now())
+            .min();
         let changed = self.session.changed.notified();
         match due {
             Some(due) => _ = timeout(due.saturating_duration_since(now()).max(RETRY_PAUSE), changed).await,
@@ -376,7 +399,7 @@ impl Registrar {
             keys::evict(send, draining, key).await
         };
         let proof = evicted.await.inspect_err(|_| path.question_registration(false))?;
-        let proof = if are_covered { proof } else { Proof::None };
+        let proof = if are_covered && self.trusts_preemptions() { proof } else { Proof::None };
         failpoint("iscsi.drain.after_preempt").await;
         if session.has_given_up() {
             return Err(Error::Fenced);
@@ -426,6 +449,7 @@ impl Registrar {
         others.retain(|other| other.number != path.number);
         if let [other] = &others[..]
             && is_preemption
+            && self.trusts_preemptions()
             && reply.result.is_ok()
         {
             other.end_doubts(&self.session);
@@ -492,6 +516,11 @@ impl Registrar {
             matches!(path.registration.get(), Registration::Admitted { .. } | Registration::Questioned { .. })
         };
         !self.has_tried_to_leave && !self.session.paths.borrow().iter().all(had_the_key)
+    }
+
+    /// Whether a drain can do without a reset. On LIO and FreeBSD it comes only when the lost path's writes have been waited out.
+    fn trusts_preemptions(&self) -> bool {
+        self.session.vendor.get() != Vendor::Unknown
     }
 
     fn conclude_fenced(&self) {

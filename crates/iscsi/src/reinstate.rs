@@ -5,81 +5,143 @@
 //! the victim's paths, upon which the target must end the old session (RFC 7143, 6.3.5). The victim then has to log
 //! in again, and looks for the reservation and its own fence before it sends anything.
 //!
-//! An array may refuse, as one does that has a secret for each initiator, and the fence does not rest on this. But on
-//! LIO it does. Its preemption waits for no write, and only this login waits for those of the old session.
+//! That login is also the best proof that the victim's writes have ended, since the target answers it only then, and not
+//! every disk's preemption waits for them (see `vendor`). Where a portal is lost or refuses it, another proof is needed.
 //!
 //! The same login is the only way to remove a registration without having one, which a full table calls for.
 
+use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{now, reached, spawn, timeout};
+use allmend_env::{now, reached, sleep, spawn, timeout};
 use futures::future::join_all;
 
 use crate::aside::Aside;
 use crate::keys;
-use crate::login::{Portal, UNANSWERED};
-use crate::path::Path;
-use crate::probe::Unit;
+use crate::login::UNANSWERED;
+use crate::negotiation::UNAUTHORIZED;
+use crate::path::{Path, State};
 use crate::queue::Request;
 use crate::session::Session;
+use crate::vendor::Vendor;
 use crate::wire::number;
 use crate::wire::scsi::action;
 
 /// How long a fence waits for these logins, on a disk whose preemption waits. They go on afterwards.
 const PATIENCE: Duration = Duration::from_millis(100);
+/// A portal counts as lost when it has failed for this long. That outlasts the new logins which follow a reset.
+const LOST_AFTER: Duration = Duration::from_secs(1);
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
 /// The most that an allocation length can ask for. It has room for about 700 registrations.
 const STATUS_BYTES: usize = 0xfffc;
 const DESCRIPTOR_HEAD_BYTES: usize = 24;
 
 /// One registration, as READ FULL STATUS describes it.
-struct ListedNexus {
-    key: u64,
+#[derive(Clone)]
+pub(crate) struct ListedNexus {
+    pub key: u64,
     relative_target_port: u64,
-    initiator_name: String,
-    isid: u64,
+    pub initiator_name: String,
+    pub isid: u64,
 }
 
 pub(crate) fn read_full_status() -> Request {
     keys::reserve_in(action::READ_FULL_STATUS, STATUS_BYTES)
 }
 
-/// Ends the sessions that `status` lists under the family of `victim`.
-pub(crate) async fn end_sessions(session: &Session, unit: &Unit, status: &[u8], victim: u64) {
-    let retry_for = if unit.preemption_waits { Duration::ZERO } else { session.resets.command_timeout.get() };
-    let (listed, mut logins) = (parse(status), Vec::new());
-    for path in session.all_paths() {
-        // If a portal does not say which target port it leads to, our own registration there does.
-        let own = listed.iter().find(|nexus| nexus.isid == path.portal.isid());
-        let port = own.map(|own| own.relative_target_port).or(path.relative_port().map(u64::from));
-        let leads_to = |nexus: &ListedNexus| port.is_none_or(|port| port == nexus.relative_target_port);
-        for nexus in listed.iter().filter(|nexus| keys::family(nexus.key) == victim && leads_to(nexus)) {
-            let portal = path.portal.posing_as(nexus.initiator_name.clone(), nexus.isid);
-            logins.push(spawn(end_session(portal, retry_for)));
-        }
+/// Ends the sessions that `status` lists under the family of `victim`. True if their writes have ended, or if a
+/// preemption would see to that.
+pub(crate) async fn end_sessions(session: &Rc<Session>, status: &[u8], victim: u64) -> bool {
+    let listed: Rc<[_]> = parse(status).into();
+    let of_victim = listed.iter().filter(|nexus| keys::family(nexus.key) == victim);
+    let takeovers = join_all(of_victim.map(|nexus| {
+        spawn(Takeover { session: session.clone(), listed: listed.clone(), nexus: nexus.clone() }.run())
+    }));
+    if session.vendor.get() == Vendor::Allmend {
+        let _ = timeout(PATIENCE, takeovers).await;
+        return true;
     }
-    if unit.preemption_waits {
-        let _ = timeout(PATIENCE, join_all(logins)).await;
-    } else {
-        join_all(logins).await;
-    }
+    takeovers.await.into_iter().all(|has_ended| has_ended) && names_all_of(status, victim)
 }
 
-/// Logs in through `portal`. A login that the target holds is begun anew for as long as `retry_for`. LIO takes one at a
-/// time, so the answer to a later one shows that the first has done its work.
-async fn end_session(portal: Portal, retry_for: Duration) {
-    let began = now();
-    loop {
-        match portal.log_in().await {
-            Ok(link) => {
+/// The ending of one session of another node.
+struct Takeover {
+    session: Rc<Session>,
+    listed: Rc<[ListedNexus]>,
+    nexus: ListedNexus,
+}
+
+impl Takeover {
+    /// True once the session has ended.
+    async fn run(self) -> bool {
+        let (resets, isid, began) = (&self.session.resets, self.nexus.isid, now());
+        // Where nothing else can end its writes, they are waited out, once.
+        let must_insist =
+            self.session.vendor.get().waits_only_in_logins() && !resets.outwaited.borrow().contains(&isid);
+        let mut has_warned = false;
+        loop {
+            let Err(error) = self.log_in().await else {
                 reached("a fenced node's session was ended");
-                spawn(link.log_out());
-                return;
+                return true;
+            };
+            let is_worth_a_retry = match error.kind() {
+                _ if self.session.vendor.get() == Vendor::Allmend || self.is_lost() => false,
+                // The target is waiting for a write. The answer to a later login shows that the first has done its work.
+                UNANSWERED => true,
+                UNAUTHORIZED => false,
+                _ => began.elapsed() < LOST_AFTER,
+            };
+            let is_overdue = began.elapsed() >= resets.command_timeout.get();
+            if is_overdue {
+                resets.outwaited.borrow_mut().insert(isid);
             }
-            Err(error) if error.kind() == UNANSWERED && began.elapsed() < retry_for => {
-                tracing::warn!("waiting for the disk at {portal} to end a fenced node's session");
+            if is_overdue || self.session.has_given_up() || !(must_insist || is_worth_a_retry) {
+                reached("a fenced node's session could not be ended");
+                tracing::debug!("cannot end a fenced node's session: {error}");
+                return false;
             }
-            Err(error) => return tracing::debug!("cannot end a fenced node's session at {portal}: {error}"),
+            if !std::mem::replace(&mut has_warned, true) {
+                tracing::warn!("waiting for the disk to end a fenced node's session: {error}");
+            }
+            sleep(if is_worth_a_retry { RETRY_PAUSE } else { LOST_AFTER }).await;
         }
+    }
+
+    async fn log_in(&self) -> std::io::Result<()> {
+        let no_path = || std::io::Error::other("its target port cannot be reached");
+        let path = self.path().ok_or_else(no_path)?;
+        let portal = path.portal.posing_as(self.nexus.initiator_name.clone(), self.nexus.isid);
+        // It goes on if nobody waits for it, since a controller that hangs may come round.
+        let login = spawn(async move { portal.log_in().await.map(|link| drop(spawn(link.log_out()))) });
+        let loss = async {
+            sleep(PATIENCE).await;
+            while !self.is_lost() {
+                sleep(PATIENCE).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            outcome = login => outcome,
+            () = loss, if !self.session.vendor.get().waits_only_in_logins() => Err(no_path()),
+        }
+    }
+
+    /// Our path to the session's target port. A login at any other would succeed too, and end nothing.
+    fn path(&self) -> Option<Rc<Path>> {
+        self.session.all_paths().into_iter().find(|path| {
+            // If a portal does not say which target port it leads to, our own registration there does.
+            let own = self.listed.iter().find(|nexus| nexus.isid == path.portal.isid());
+            match own.map(|own| own.relative_target_port).or(path.relative_port().map(u64::from)) {
+                Some(port) => port == self.nexus.relative_target_port,
+                None => !self.session.has_several_paths(),
+            }
+        })
+    }
+
+    /// Our own path tells a portal that is lost from one that holds the login because of a write.
+    fn is_lost(&self) -> bool {
+        let is_down = |path: &Path| matches!(path.state.get(), State::Untried | State::Down);
+        self.path().is_none_or(|path| is_down(&path) && path.changed_at.get().elapsed() >= LOST_AFTER)
     }
 }
 
@@ -111,15 +173,20 @@ pub(crate) fn is_listed_beside(path: &Path, status: &[u8], key: u64) -> bool {
 }
 
 /// The whole descriptors in `status` that name an iSCSI initiator port.
-fn parse(status: &[u8]) -> Vec<ListedNexus> {
-    let (mut rest, mut listed) = (status.get(8..).unwrap_or_default(), Vec::new());
-    while let Some((descriptor, after)) =
-        rest.split_at_checked(DESCRIPTOR_HEAD_BYTES + number(rest, 20, 4) as usize)
-    {
-        listed.extend(parse_descriptor(descriptor));
-        rest = after;
-    }
-    listed
+pub(crate) fn parse(status: &[u8]) -> Vec<ListedNexus> {
+    descriptors(status).filter_map(parse_descriptor).collect()
+}
+
+/// Whether `status` is whole, and has a name for each registration in the family of `key`.
+pub(crate) fn names_all_of(status: &[u8], key: u64) -> bool {
+    let is_whole = status.len() as u64 >= 8 + number(status, 4, 4);
+    let mut of_key = descriptors(status).filter(|descriptor| keys::family(number(descriptor, 0, 8)) == key);
+    is_whole && of_key.all(|descriptor| parse_descriptor(descriptor).is_some())
+}
+
+fn descriptors(status: &[u8]) -> impl Iterator<Item = &[u8]> {
+    let mut rest = status.get(8..).unwrap_or_default();
+    std::iter::from_fn(move || rest.split_off(..DESCRIPTOR_HEAD_BYTES + number(rest, 20, 4) as usize))
 }
 
 fn parse_descriptor(descriptor: &[u8]) -> Option<ListedNexus> {

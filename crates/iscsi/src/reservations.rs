@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::{Capabilities, Fencing, Witness};
+use allmend_device::{Capabilities, DrainMark, Fencing, Witness};
 use async_trait::async_trait;
 use bytes::Bytes;
 
@@ -12,9 +12,10 @@ use crate::keys::Proof;
 use crate::queue::{Reply, Request};
 use crate::registrar::{Registrar, Registration, Standing};
 use crate::session::{Fence, Session};
+use crate::vendor::Vendor;
 use crate::wire::number;
 use crate::wire::scsi::action;
-use crate::{Error, Preempt, Result, keys, reinstate};
+use crate::{Error, Preempt, Result, keys, reinstate, sentinel};
 
 /// How long the other paths are given to be registered, once the first is.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -29,6 +30,11 @@ impl Fencing for Initiator {
             return Err(Error::Invalid("a session registers once, and not with key 0".to_owned()));
         }
         self.shared.key.set(Some(key));
+        if session.vendor.get() == Vendor::Lio {
+            // It saves its registrations at each change, and would leave out a sentinel that has not been woken.
+            self.is_reserved().await?;
+            allmend_env::spawn(sentinel::keep_saved(session.clone(), key));
+        }
         for path in session.paths.borrow().iter() {
             if matches!(path.registration.get(), Registration::Rejected { .. }) {
                 path.registration.set(Registration::Absent);
@@ -83,7 +89,7 @@ impl Fencing for Initiator {
         if *session.standing.borrow() == Standing::Fenced {
             return Err(Error::Fenced);
         }
-        reinstate::end_sessions(session, &self.shared.unit, &status, keys::family(victim_key)).await;
+        reinstate::end_sessions(session, &status, keys::family(victim_key)).await;
         Ok(())
     }
 
@@ -94,12 +100,15 @@ impl Fencing for Initiator {
         let own_key = self.key()?;
         let victim = keys::family(victim_key);
         let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
-        let evicted = keys::evict(async |request| self.send(request).await, own_key, victim).await;
-        if evicted.is_ok() {
-            reinstate::end_sessions(&self.shared.session.0, &self.shared.unit, &status, victim).await;
+        if self.shared.session.0.vendor.get().waits_only_in_logins() {
+            // If we died after the preemption, the names would be gone, and the next fencer's reset would prove nothing.
+            reinstate::end_sessions(&self.shared.session.0, &status, victim).await;
         }
+        let evicted = keys::evict(async |request| self.send(request).await, own_key, victim).await;
+        let have_ended =
+            evicted.is_ok() && reinstate::end_sessions(&self.shared.session.0, &status, victim).await;
         match evicted {
-            Ok(Proof::Whole) => Ok(Preempt::Done),
+            Ok(Proof::Whole) if have_ended => Ok(Preempt::Done),
             Ok(_) | Err(Error::Fenced) => Ok(Preempt::Conflict),
             Err(error) => Err(error),
         }
@@ -117,8 +126,13 @@ impl Fencing for Initiator {
         self.send(keys::reserve(self.key()?)).await.result.map(drop)
     }
 
+    async fn anchor_reservation(&self, sentinel_key: u64) -> Result<()> {
+        self.anchor(keys::family(sentinel_key)).await
+    }
+
     async fn is_reserved(&self) -> Result<bool> {
-        Ok(keys::is_fence(&self.send(keys::read_reservation()).await.result?))
+        let read = async || self.send(keys::read_reservation()).await.result;
+        self.shared.session.0.find_reservation(read).await
     }
 
     fn rely_on_reservation(&self) {
@@ -133,6 +147,14 @@ impl Fencing for Initiator {
 
     fn heed(&self, witness: &Rc<Witness>) {
         self.shared.session.0.heed(witness);
+    }
+
+    fn has_been_put_back(&self) -> bool {
+        self.shared.session.0.was_put_back.get()
+    }
+
+    fn keep_mark(&self, mark: &Rc<DrainMark>) {
+        self.shared.session.0.keep_mark(mark, self.shared.unit.durability);
     }
 
     async fn capabilities(&self) -> Result<Capabilities> {
@@ -166,7 +188,7 @@ impl Initiator {
         Ok(listed)
     }
 
-    async fn send(&self, request: Request) -> Reply {
+    pub(crate) async fn send(&self, request: Request) -> Reply {
         self.hurried().submit(request).await
     }
 }

@@ -6,7 +6,8 @@
 //! Its answer waits for every write that the array holds, and the connection that sent it can carry nothing
 //! meanwhile. So it is sent on a session of its own, and this node's heartbeats go on like everybody else's.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use allmend_env::{now, reached, sleep};
@@ -28,6 +29,8 @@ const RESEND_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) struct Resets {
     /// See [`Options::command_timeout`](crate::Options::command_timeout).
     pub command_timeout: Cell<Duration>,
+    /// The ISIDs of other nodes' sessions for which that time has been waited out.
+    pub outwaited: RefCell<BTreeSet<u64>>,
     proofs: Shared,
     /// Those that end at a refusal. They prove nothing to a caller of the other kind, and need not wait for one.
     attempts: Shared,
@@ -74,7 +77,7 @@ impl Session {
     }
 
     /// Sends a reset to the best controller that is up, until one answers.
-    async fn send_reset(&self) -> Result<()> {
+    pub async fn send_reset(&self) -> Result<()> {
         let best = || {
             let paths = self.paths.borrow();
             let ready = paths.iter().filter(|path| path.is_up() && path.access.get() != Access::Unavailable);

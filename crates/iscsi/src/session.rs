@@ -8,21 +8,24 @@
 //! there is none, they wait here for as long as it takes.
 
 use std::cell::{Cell, OnceCell, RefCell};
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_device::Witness;
+use allmend_env::Instant;
 use bytes::Bytes;
 use tokio::sync::Notify;
 
 use crate::alua::Access;
 use crate::choice::Choice;
+use crate::drain_mark::Marker;
 use crate::identity::Identity;
 use crate::path::Path;
 use crate::queue::{Command, Effect, Lane, Reply, Request};
 use crate::registrar::Standing;
 use crate::reset::Resets;
+use crate::vendor::Vendor;
 use crate::wire::scsi::{Sense, sense_key, status};
 use crate::{Error, Stats, keys};
 
@@ -61,13 +64,21 @@ pub(crate) struct Session {
     /// Notified at each [`Self::update`].
     pub changed: Notify,
     pub closed: Cell<bool>,
+    /// Until then a lost connection or a refused login is to be expected, and no cause for a warning.
+    pub on_trial_until: Cell<Instant>,
     /// Rises whenever the disk may have lost its cache.
     pub epoch: Cell<u64>,
     /// The LUN's number, and what the first portal to answer said of it.
     pub identity: OnceCell<(u64, Identity)>,
+    pub vendor: Cell<Vendor>,
     pub fence: Cell<Fence>,
+    /// The initiator names under which the disk has listed the sentinel.
+    pub sentinel_names: RefCell<BTreeSet<String>>,
     pub standing: RefCell<Standing>,
     pub witnesses: RefCell<Vec<Weak<Witness>>>,
+    /// Whether one of those has shown that the disk was put back to a snapshot.
+    pub was_put_back: Cell<bool>,
+    pub marker: Marker,
     pub resets: Resets,
     pub stats: RefCell<Stats>,
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use allmend_device::{Testimony, Witness};
 use allmend_env::{reached, sleep};
+use bytes::Bytes;
 use futures::future::join_all;
 
 use crate::path::Path;
@@ -62,15 +63,21 @@ impl Session {
         self.witnesses.borrow().clone()
     }
 
+    /// Reads on `path`, be it a carrier or not.
+    pub async fn read_sector(&self, path: &Path, offset: u64) -> Result<Bytes> {
+        let cdb = Cdb::on_sectors(op::READ_16, 0, offset / SECTOR_BYTES as u64, 1);
+        self.ask(path, Request::reading(cdb, SECTOR_BYTES)).await.result
+    }
+
     /// What `witness` says, read on `path`. One that its owner has dropped meanwhile says nothing.
     async fn hear(&self, path: &Path, witness: &Weak<Witness>) -> Result<Testimony> {
         for _ in 0..READINGS_MAX {
             // Another path may write the sector while this one reads it. Only what was durable before must show.
-            let Some((offset, durable)) = witness.upgrade().map(|it| (it.offset, it.durable.get())) else {
+            let Some((offset, durable)) = witness.upgrade().map(|it| (it.offset.get(), it.durable.get()))
+            else {
                 break;
             };
-            let cdb = Cdb::on_sectors(op::READ_16, 0, offset / SECTOR_BYTES as u64, 1);
-            let sector = match self.ask(path, Request::reading(cdb, SECTOR_BYTES)).await.result {
+            let sector = match self.read_sector(path, offset).await {
                 Err(Error::Closed) => return Err(Error::Closed),
                 sector => sector.unwrap_or_default(),
             };
@@ -103,6 +110,11 @@ impl Session {
         let witnesses = self.witnesses();
         for testimony in join_all(witnesses.iter().map(|witness| self.hear(path, witness))).await {
             if testimony == Ok(Testimony::RolledBack) {
+                // A node that has been recovered also finds its writes gone.
+                if self.is_unfenced(path).await == Ok(true) {
+                    reached("the disk had taken back a write of a node that was not fenced");
+                    self.was_put_back.set(true);
+                }
                 self.standing.replace(Standing::Fenced);
                 break;
             }

@@ -160,6 +160,7 @@ impl Shared {
     fn acknowledge(&self, commit: Sealed) {
         let state = &mut *self.state.borrow_mut();
         assert_eq!(commit.position, state.durable, "commits are acknowledged in order");
+        self.ring.note_confirmed(commit.position, &commit.bytes);
         state.durable += commit.bytes.len() as u64;
         state.durable_lsn = commit.last_lsn;
         state.stats.commits += 1;

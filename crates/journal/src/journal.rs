@@ -67,6 +67,7 @@ impl Journal {
     ) -> Result<Self> {
         assert!(config.commits_in_flight > 0, "a journal must be allowed to commit");
         let ring = Ring::new(disk, &superblock, me.slot);
+        ring.last_commit.show_to(ring.disk.raw());
         let stamp = Stamp::new(superblock.volume, me, allmend_env::random());
         failpoint("journal.open.before_head").await;
         ring.write_head(Head { stamp, tail: Some(0) }).await?;

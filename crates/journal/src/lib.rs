@@ -26,6 +26,7 @@ mod error;
 mod home;
 mod images;
 mod journal;
+mod last_commit;
 mod reader;
 mod release;
 mod replay;

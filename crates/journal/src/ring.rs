@@ -14,6 +14,7 @@ use allmend_format::record::Head;
 use allmend_format::{BLOCK_BYTES, SECTOR_BYTES, SealKey, Slot, Superblock, VolumeId};
 use bytes::Bytes;
 
+use crate::last_commit::LastCommit;
 use crate::{Error, Result};
 
 /// A commit up to this size is sent ahead of file data and checkpoints. A larger one would delay the
@@ -26,6 +27,7 @@ pub(crate) struct Ring {
     pub volume: VolumeId,
     pub seal_key: SealKey,
     pub slot: Slot,
+    pub last_commit: LastCommit,
     head_offset: u64,
     area: Range<u64>,
 }
@@ -34,7 +36,16 @@ impl Ring {
     pub fn new(disk: RemappedDisk, superblock: &Superblock, slot: Slot) -> Self {
         let (head_offset, mut area) = (superblock.journal_head_offset(slot), superblock.journal_area(slot));
         area.end -= SECTOR_BYTES as u64;
-        Self { disk, volume: superblock.volume, seal_key: superblock.seal_key, slot, head_offset, area }
+        let last_commit = LastCommit::new(head_offset);
+        Self {
+            disk,
+            volume: superblock.volume,
+            seal_key: superblock.seal_key,
+            slot,
+            last_commit,
+            head_offset,
+            area,
+        }
     }
 
     /// The ring of a journal that its writer no longer uses.
@@ -97,6 +108,9 @@ impl Ring {
     }
 
     pub async fn write_head(&self, head: Head) -> Result<()> {
+        if head.tail.is_none() {
+            self.last_commit.forget_within(self.area.clone());
+        }
         let (disk, sector) = (self.disk.urgent(), Bytes::copy_from_slice(&head.encode()));
         disk.write(self.area.end, sector.clone()).await?;
         Ok(disk.write(self.head_offset, sector).await?)
@@ -124,7 +138,9 @@ impl Ring {
     /// Like [`Ring::read`], but it unmaps.
     pub fn unmap(&self, position: u64, bytes: usize) -> (usize, impl Future<Output = Result<()>>) {
         let bytes = self.before_wrap(position, bytes);
-        (bytes, async move { Ok(self.disk.unmap(self.offset(position), bytes as u64).await?) })
+        let offset = self.offset(position);
+        self.last_commit.forget_within(offset..offset + bytes as u64);
+        (bytes, async move { Ok(self.disk.unmap(offset, bytes as u64).await?) })
     }
 
     /// Unmaps `positions`, which may wrap. A disk that will not is no failure.
@@ -145,6 +161,7 @@ impl Ring {
         while !positions.is_empty() {
             let offset = self.offset(positions.start);
             let bytes = self.before_wrap(positions.start, (positions.end - positions.start) as usize) as u64;
+            self.last_commit.forget_within(offset..offset + bytes);
             let words = (offset..offset + bytes).step_by(8);
             let noise =
                 words.flat_map(|at| at.wrapping_mul(at ^ 0x9e37_79b9_7f4a_7c15).swap_bytes().to_le_bytes());
@@ -170,10 +187,21 @@ impl Ring {
         position - (offset % BLOCK_BYTES as u64).min(offset - self.area.start)
     }
 
+    /// Notes that the disk has confirmed the `commit` at `position`. One that has gone to a spare is passed over.
+    pub fn note_confirmed(&self, position: u64, commit: &[u8]) {
+        let offset = self.offset(position);
+        if !self.disk.is_replaced(offset) {
+            self.last_commit.note(offset, commit);
+        }
+    }
+
     pub async fn write(&self, position: u64, mut data: Bytes) -> Result<()> {
         let disk = if data.len() <= URGENT_BYTES_MAX { &self.disk.urgent() } else { &self.disk };
         let wrapped = data.split_off(self.before_wrap(position, data.len()));
-        let first = disk.write(self.offset(position), data);
+        let offset = self.offset(position);
+        self.last_commit.forget_within(offset..offset + data.len() as u64);
+        self.last_commit.forget_within(self.area.start..self.area.start + wrapped.len() as u64);
+        let first = disk.write(offset, data);
         if wrapped.is_empty() {
             return Ok(first.await?);
         }

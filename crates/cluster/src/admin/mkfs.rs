@@ -9,24 +9,15 @@ use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
 use allmend_format::{InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
 
+use crate::admin::check_disk::prove_can_fence;
 use crate::admin::mounted::refuse_if_anybody_lives;
 use crate::liveness::registrant::{our_keys, register_key, withdraw};
 use crate::recovery::fence::{fence_all_but, fence_keys};
 use crate::view::store;
 use crate::{Error, Result, Timing};
 
-/// Fails, saying what is missing, unless the disk has all that fencing and the slots need.
-pub async fn check_can_fence(disk: &Disk) -> Result<()> {
-    let has = disk.capabilities().await?;
-    let needs = [
-        (has.all_registrants, "the write-exclusive, all-registrants persistent reservation"),
-        (has.aptpl, "reservations that last through a loss of power (APTPL)"),
-        (has.compare_and_write, "COMPARE AND WRITE"),
-    ];
-    needs.into_iter().find(|(has, _)| !has).map_or(Ok(()), |(_, what)| Err(Error::CannotFence(what)))
-}
-
 /// Makes sure that a disk without a superblock gets none but from this session. Call it before [`format_disk`].
+/// It refuses a disk that cannot fence.
 ///
 /// Another `mkfs` may end, and nodes may mount, between any two steps here. But each registers before it lists the
 /// keys, and fences those before it writes. So whoever is not in our list fences us first, and whoever is in it has
@@ -41,7 +32,11 @@ pub async fn take_blank_disk<E: From<Error>>(
     let own = register_and_reserve(disk).await?;
     let mut others = our_keys(disk).await?;
     others.retain(|key| *key != own);
-    if let Err(error) = look().await {
+    let checks = async {
+        look().await?;
+        Ok(prove_can_fence(disk).await?)
+    };
+    if let Err(error) = checks.await {
         let _ = disk.unregister().await;
         return Err(error);
     }
@@ -53,7 +48,7 @@ pub async fn take_blank_disk<E: From<Error>>(
 /// Fails if nodes are running on a volume whose superblock cannot be read.
 ///
 /// The tables that they keep writing have the same place on every volume, so any `layout` will do.
-async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> {
+pub async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> {
     // One is the sentinel. Further ones may only be those of nodes that died.
     if our_keys(disk).await?.len() <= 1 {
         return Ok(());
@@ -61,14 +56,14 @@ async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> {
     refuse_if_anybody_lives(disk, layout, None).await
 }
 
-/// Reserves the disk, fences whoever used it before, and writes the slots and the view.
+/// Reserves the disk, fences whoever used it before, and writes the slots and the view. Gives the sentinel's key.
 ///
 /// Call it before any other write, since only a registered session may write. The session's key
 /// becomes the sentinel, so do not unregister it. If the session took an [`Exclusive`] on the old
 /// volume, drop that and do not release it.
 ///
 /// [`Exclusive`]: crate::Exclusive
-pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
+pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<ReservationKey> {
     let sentinel = register_and_reserve(disk).await?;
     fence_all_but(disk, &[sentinel]).await?;
 
@@ -94,7 +89,8 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     }
     // Until those writes, a node of the old volume could take the loss of its key for the array's doing.
     fence_all_but(disk, &[sentinel]).await?;
-    store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await
+    store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await?;
+    Ok(sentinel)
 }
 
 /// Gives the session's key, which is registered first if there is none yet.
@@ -106,9 +102,6 @@ async fn register_and_reserve(disk: &Disk) -> Result<ReservationKey> {
     if let Err(error) = reserve(disk).await {
         return Err(withdraw(disk, error).await);
     }
-    if let Err(error) = check_can_preempt(disk).await {
-        return Err(withdraw(disk, error).await);
-    }
     Ok(key)
 }
 
@@ -117,17 +110,6 @@ async fn control_sectors_in_use(disk: &Disk, layout: &Superblock) -> u16 {
     match disk.read(layout.control_offset(Slot(0)), usize::from(SLOTS_MAX) * SECTOR_BYTES).await {
         Ok(table) => table.iter().rposition(|byte| *byte != 0).map_or(0, |at| (at / SECTOR_BYTES) as u16 + 1),
         Err(_) => SLOTS_MAX,
-    }
-}
-
-/// No disk says whether it has PREEMPT AND ABORT, so it is tried on a key that nobody has. A disk that has it
-/// answers with a conflict.
-async fn check_can_preempt(disk: &Disk) -> Result<()> {
-    let keys = disk.read_keys().await?;
-    let unused = (1..).find(|key| !keys.contains(key)).expect("a disk has few keys");
-    match disk.preempt_and_abort(unused).await {
-        Err(allmend_device::Error::Rejected(_)) => Err(Error::CannotFence("PREEMPT AND ABORT")),
-        answer => Ok(answer.map(drop)?),
     }
 }
 

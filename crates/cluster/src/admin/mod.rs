@@ -1,5 +1,6 @@
 //! What the administrator's commands do to a volume without being members.
 
+pub(crate) mod check_disk;
 pub(crate) mod exclusive;
 pub(crate) mod mend;
 pub(crate) mod mkfs;

@@ -141,7 +141,7 @@ fn describe(
     is_beating: bool,
 ) -> SlotStatus {
     let is_damaged = control.is_none();
-    let Control { generation, name, tenant, recoveries, last_recovery } = control.unwrap_or_default();
+    let Control { generation, name, tenant, recoveries, last_recovery, .. } = control.unwrap_or_default();
     let state = match (&tenant, roster.state(NodeId { slot, generation })) {
         _ if is_damaged => SlotState::Damaged,
         (None, _) | (_, None) => SlotState::Free,

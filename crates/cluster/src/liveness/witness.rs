@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use allmend_device::{Testimony, Witness};
 use allmend_env::{Bug, planted, reached};
-use allmend_format::slot::{Control, Fencers, Heartbeat};
+use allmend_format::slot::{Control, Heartbeat};
 use allmend_format::view::Head;
 use allmend_format::{InSector, NodeId, Sector};
 
@@ -20,7 +20,7 @@ use crate::liveness::registrant::Registrant;
 pub(crate) fn of_tenancy(me: &Registrant, node: NodeId) -> Rc<Witness> {
     let witness =
         in_sector(me, me.superblock.control_offset(node.slot), node.slot.0, move |control: Control| {
-            control.tenant_if(node).is_some_and(|tenant| !tenant.fenced && tenant.fencers == Fencers::None)
+            control.is_unfenced(node)
         });
     heed(me, Witness { precedes_preemption: true, ..witness })
 }
@@ -46,7 +46,12 @@ pub(crate) fn of_heartbeat(me: &Rc<Registrant>, node: NodeId) -> Rc<Witness> {
     let offset = me.superblock.heartbeat_offset(node.slot);
     heed(
         me,
-        Witness { offset, testify: Box::new(testify), durable: Cell::new(0), precedes_preemption: false },
+        Witness {
+            offset: offset.into(),
+            testify: Box::new(testify),
+            durable: Cell::new(0),
+            precedes_preemption: false,
+        },
     )
 }
 
@@ -82,7 +87,12 @@ fn in_sector<T: InSector>(
         None if T::is_of_another_volume(sector, volume) => Testimony::Fenced,
         None => Testimony::Unclear,
     };
-    Witness { offset, testify: Box::new(testify), durable: Cell::new(0), precedes_preemption: false }
+    Witness {
+        offset: offset.into(),
+        testify: Box::new(testify),
+        durable: Cell::new(0),
+        precedes_preemption: false,
+    }
 }
 
 fn heed(me: &Registrant, witness: Witness) -> Rc<Witness> {

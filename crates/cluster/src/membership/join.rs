@@ -35,6 +35,11 @@ pub(crate) async fn take_slot(
     if !me.disk.is_reserved().await? {
         return Err(Error::NoReservation);
     }
+    let head = me.views.roster().head.clone();
+    // A tool that has taken the reservation again still writes under the sentinel's key.
+    if head.exclusive.is_none() {
+        me.disk.anchor_reservation(head.sentinel.0).await?;
+    }
     Claim { me, address, protocols, replay, unwritable: RefCell::default() }.find_slot().await
 }
 
@@ -84,6 +89,7 @@ async fn give_up_slot(me: &Registrant) -> Result<()> {
         failpoint("cluster.leave.before_free").await;
         me.tenancy.take();
         me.heartbeat_witness.take();
+        me.drain_mark.take();
         let free = |control: &mut Control| {
             if control.tenant_if(node).is_some() {
                 control.generation += 1;
@@ -255,6 +261,7 @@ impl Claim<'_> {
         let claim = |control: &mut Control| {
             if control.tenant.is_none() {
                 control.name.clone_from(&me.name);
+                control.drains = me.first_drain_mark();
                 control.tenant = Some(Tenant {
                     key: me.key,
                     address,
@@ -285,6 +292,7 @@ impl Claim<'_> {
         me.node.set(Some(control.node_in(slot)));
         me.tenancy.set(Some(witness::of_tenancy(me, control.node_in(slot))));
         me.heartbeat_witness.replace(Some(witness::of_heartbeat(me, control.node_in(slot))));
+        me.start_marking_drains(control.drains);
         failpoint("cluster.join.after_claim").await;
         match me.beat().await {
             Err(error @ Error::Disk(allmend_device::Error::Medium(_))) => {

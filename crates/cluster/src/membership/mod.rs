@@ -1,5 +1,6 @@
 //! Joining and leaving.
 
+mod drain_mark;
 pub(crate) mod full_table;
 pub(crate) mod join;
 pub(crate) mod view_batch;

@@ -7,8 +7,9 @@
 //! take some of the victim's paths. So a fencer first leaves a note in the victim's slot. Afterwards it records
 //! the fence there, and the others go by that record.
 //!
-//! If no record comes, or the answers were not clean, or the key has no slot, the proof is a reset of the disk.
-//! One is also tried if the victim lacks a path, and a controller may have given it an older key back.
+//! If no record comes, or the answers were not clean, or the key has no slot, the proof is a reset of the disk. So it
+//! is if the victim has marked its slot as draining. For one that keeps no such mark, a reset is tried if it lacks a
+//! path, and a controller may have given it an older key back.
 //! A second fencer that finds no key left to take spoils nothing, so the first one's record still ends its wait.
 
 use std::rc::{Rc, Weak};
@@ -72,7 +73,10 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
             tenant.fencers = sole;
         }
     };
-    let Some(mut tenant) = edit_tenant(me, node, note).await? else { return Ok(None) };
+    let noted = edit_slot(me, node, note).await?;
+    let Some(mut tenant) = noted.tenant_if(node).cloned() else { return Ok(None) };
+    // A victim that finds the note changes its mark no more, and begins no drain.
+    let is_draining = noted.drains.is_draining();
     let key = tenant.key;
     if !tenant.fenced && tenant.fencers != sole {
         reached("another fencer was first");
@@ -103,8 +107,8 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
         if !planted(Bug::NoFencing) {
             me.disk.end_sessions(key.0).await?;
         }
-        let is_suspect = me.disk.may_hide_a_write(key.0).await?;
-        let is_proved = shut_out(&me.disk, key).await?;
+        let is_suspect = is_draining.is_none() && me.disk.may_hide_a_write(key.0).await?;
+        let is_proved = shut_out(&me.disk, key).await? && is_draining != Some(true);
         if is_proved && is_suspect {
             reached("a fenced node's key may have been given back");
             me.disk.drain_unless_refused().await?;
@@ -125,11 +129,16 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
 
 /// Changes what the slot says of `node`, and gives what is then durable. `None` if the incarnation is over.
 async fn edit_tenant(me: &Registrant, node: NodeId, change: impl Fn(&mut Tenant)) -> Result<Option<Tenant>> {
+    Ok(edit_slot(me, node, change).await?.tenant_if(node).cloned())
+}
+
+/// The same, but it gives the whole control sector.
+async fn edit_slot(me: &Registrant, node: NodeId, change: impl Fn(&mut Tenant)) -> Result<Control> {
     let change = |control: &mut Control| match &mut control.tenant {
         Some(tenant) if control.generation == node.generation => change(tenant),
         _ => {}
     };
-    Ok(me.edit_control(node.slot, change).await?.tenant_if(node).cloned())
+    me.edit_control(node.slot, change).await
 }
 
 /// Gives the first fencer of `node` this much `time` to finish, and says whether it has.

@@ -144,6 +144,13 @@ impl RemappedDisk {
         Ok(())
     }
 
+    /// Whether the sector at `offset`, which has just been written through this, has gone to a spare.
+    pub fn is_replaced(&self, offset: u64) -> bool {
+        let table = self.shared.table.borrow();
+        !table.entries.is_empty()
+            && table.locate(offset..offset + SECTOR, self.shared.spares_offset)[0].start != offset
+    }
+
     /// Where the `len` bytes at `offset` lie. `None` if they are in their own place.
     async fn locate(&self, offset: u64, len: usize) -> Result<Option<Vec<Range<u64>>>> {
         let view = self.shared.cluster.as_ref().map_or(0, |cluster| cluster.view().number);

@@ -2,11 +2,11 @@
 
 use allmend_cluster::{Error, fence_by_order};
 use allmend_disk::ControllerState::{Dead, Hung, NonOptimized, Optimized, Standby, Transitioning};
-use allmend_disk::{Faults, SlowRange};
+use allmend_disk::{BadRange, Faults, SlowRange};
 use allmend_env::sim::{self, Fault, Host};
 use allmend_env::{random, sleep};
 use allmend_format::slot::Fencers;
-use allmend_format::{NodeId, SECTOR_BYTES};
+use allmend_format::{InSector, NodeId, SECTOR_BYTES};
 
 use crate::farm::{Farm, ms, pick, simulate, trap, until};
 
@@ -21,7 +21,7 @@ fn resets(farm: &Farm) -> u64 {
 }
 
 /// Has the disk hold the journal writes of `node` for `delay_ms`, beyond recall.
-async fn hold_journal_write(farm: &Farm, node: NodeId, delay_ms: u32) {
+pub async fn hold_journal_write(farm: &Farm, node: NodeId, delay_ms: u32) {
     let slow = SlowRange { offset: farm.superblock.journal_area(node.slot).start, bytes: 512, delay_ms };
     let held =
         Faults { unabortable_writes: true, late_writes_ms: 1, slow_ranges: vec![slow], ..Faults::default() };
@@ -656,42 +656,94 @@ fn so_does_that_of_a_member_which_saw_the_controller_restart() {
 
 #[test]
 fn so_does_a_fence_on_such_an_array_if_it_refuses_resets_too() {
-    allmend_env::known_bug(
-        "a-fence-missed-a-write-that-its-victim-was-draining",
-        "a write has landed",
-        || {
-            let has_landed = std::sync::Mutex::new(false);
-            simulate(1, async || {
-                let (farm, victim) = begin_a_long_drain(2).await;
-                farm.disk.set_faults(Faults { refuses_resets: true, ..farm.disk.faults() });
-                give_the_plain_key_back(&farm, victim);
-                let lands = lands_after_a_fence(&farm, victim).await;
-                *has_landed.lock().unwrap() |= lands;
-            });
-            assert!(!has_landed.into_inner().unwrap(), "a write has landed after the fence");
-        },
-    );
+    simulate(4, async || {
+        let (farm, victim) = begin_a_long_drain(2).await;
+        farm.disk.set_faults(Faults { refuses_resets: true, ..farm.disk.faults() });
+        give_the_plain_key_back(&farm, victim);
+        assert!(!lands_after_a_fence(&farm, victim).await, "a write has landed after the fence");
+    });
 }
 
 #[test]
 fn or_if_it_ends_no_session_when_it_gives_the_key_back() {
-    allmend_env::known_bug(
-        "a-fence-missed-a-write-that-its-victim-was-draining",
-        "a write has landed",
-        || {
-            let has_landed = std::sync::Mutex::new(false);
-            simulate(4, async || {
-                let (farm, victim) = begin_a_long_drain(2).await;
-                farm.mount_all([1]).await;
-                give_the_plain_key_back(&farm, victim);
-                until("it is gone", || farm.all_see(victim, None)).await;
-                sleep(ms(20_000)).await;
-                let journal = farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
-                *has_landed.lock().unwrap() |= journal != [0; SECTOR_BYTES];
-            });
-            assert!(!has_landed.into_inner().unwrap(), "a write has landed after the replay");
-        },
-    );
+    simulate(16, async || {
+        let (farm, victim) = begin_a_long_drain(2).await;
+        farm.mount_all([1]).await;
+        give_the_plain_key_back(&farm, victim);
+        until("it is gone", || farm.all_see(victim, None)).await;
+        sleep(ms(20_000)).await;
+        let journal = farm.disk.peek(farm.superblock.journal_area(victim.slot).start, SECTOR_BYTES);
+        assert!(journal == [0; SECTOR_BYTES], "a write has landed after the replay");
+    });
+}
+
+#[test]
+fn a_fence_while_a_controller_is_away_waits_for_no_bystanders_write() {
+    simulate(16, async || {
+        let (farm, victim) = begin_a_long_drain(2).await;
+        farm.mount_all([1]).await;
+        until("its drain has ended", || farm.control(victim.slot).drains.is_draining() == Some(false)).await;
+        hold_journal_write(&farm, farm.node(1).me(), 25_000).await;
+        let (tool, began) = (farm.connect().await, sim::elapsed());
+        fence_by_order(&tool, &farm.superblock, "n0").await.unwrap();
+        assert!(sim::elapsed() - began < ms(2000));
+        assert_eq!(resets(&farm), 0);
+    });
+}
+
+#[test]
+fn a_node_that_finds_a_fencers_note_begins_no_drain() {
+    let reached = simulate(16, async || {
+        let farm = Farm::format_array(8, 2).await;
+        farm.disk.set_controller(1, NonOptimized);
+        farm.mount_all([0]).await;
+        let node = farm.node(0);
+        hold_journal_write(&farm, node.me(), 20_000).await;
+        let (slot, keys) = (node.me().slot, keys_of(&farm, node.me()));
+        let mut control = farm.control(slot);
+        control.tenant.as_mut().unwrap().fencers = Fencers::One(1);
+        farm.disk.poke(farm.superblock.control_offset(slot), &control.encode(farm.superblock.volume, slot.0));
+        farm.disk.set_controller(0, Dead);
+        until("it has stopped", || node.why_stopped().is_some()).await;
+        assert_eq!(keys_of(&farm, node.me()), keys, "a preemption would no longer wait for its write");
+    });
+    assert!(reached.contains_key("a drain's mark met a fencer's note"));
+}
+
+#[test]
+fn a_drain_goes_on_once_its_mark_can_be_written() {
+    simulate(8, async || {
+        let farm = two_controllers(1).await;
+        let node = farm.node(0).me();
+        let offset = farm.superblock.control_offset(node.slot);
+        let bad_ranges = vec![BadRange { offset, bytes: 512, reads: false, writes: true }];
+        farm.disk.set_faults(Faults { latency_us: 100_000, bad_ranges, ..Faults::default() });
+        sleep(ms(500)).await;
+        farm.disk.set_controller(0, Dead);
+        sleep(ms(3000)).await;
+        assert_eq!(keys_of(&farm, node).len(), 2, "it has drained without a mark");
+        farm.disk.set_faults(Faults::default());
+        assert!(until("it has drained", || keys_of(&farm, node).len() == 1).await < ms(1500));
+        farm.check_nothing_leaks().await;
+    });
+}
+
+#[test]
+fn a_node_marks_nothing_until_the_volume_has_the_feature() {
+    simulate(4, async || {
+        let mut farm = Farm::format_array(8, 2).await;
+        let features = std::mem::take(&mut std::rc::Rc::get_mut(&mut farm).unwrap().superblock.features);
+        farm.mount_all([0]).await;
+        let node = farm.node(0);
+        let is_draining = || farm.control(farm.node(0).me().slot).drains.is_draining();
+        farm.disk.set_faults(Faults { latency_us: 100_000, ..Faults::default() });
+        sleep(ms(500)).await;
+        farm.disk.set_controller(0, Dead);
+        until("it has drained", || node.disk().stats().failovers > 0).await;
+        assert_eq!(is_draining(), None);
+        farm.host(0).spawn(async move { node.learn_features(features).await }).await;
+        until("it keeps a mark", || is_draining() == Some(false)).await;
+    });
 }
 
 /// The third controller dies with the change that would admit its path, and carries it out during the drain.

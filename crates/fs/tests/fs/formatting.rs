@@ -65,6 +65,60 @@ fn a_disk_that_cannot_preempt_is_refused_and_left_as_it_was() {
     });
 }
 
+fn unfit_disks() -> [(Faults, &'static str); 3] {
+    [
+        (Faults { refuses_resets: true, ..Faults::default() }, "LOGICAL UNIT RESET"),
+        (Faults { declares_volatile_cache: true, ..Faults::default() }, "volatile write cache"),
+        (Faults { refuses_preemptions: true, ..Faults::default() }, "PREEMPT AND ABORT"),
+    ]
+}
+
+#[test]
+fn so_is_any_on_which_a_fence_cannot_be_proved() {
+    for (faults, lack) in unfit_disks() {
+        Sim::new(1).block_on(async {
+            let disk = disk_that_starts_with(&[0]);
+            disk.set_faults(faults);
+            assert!(mkfs(&disk, false).await.unwrap_err().to_string().contains(lack));
+            assert!(disk.peek(0, 4 << 20).iter().all(|byte| *byte == 0));
+            let session = connect(&disk).await;
+            assert!(session.read_keys().await.unwrap().is_empty() && !session.is_reserved().await.unwrap());
+        });
+    }
+}
+
+#[test]
+fn a_volume_that_exists_on_such_a_disk_outlasts_a_refused_mkfs_and_still_mounts() {
+    for (faults, lack) in unfit_disks() {
+        on_volume(256 * MIB, async |rig| {
+            let node = rig.mount().await;
+            let file = node.run(async |fs| put(fs, fs.root(), "file", b"kept").await.unwrap()).await;
+            rig.unmount(&node).await;
+            rig.disk.set_faults(faults);
+            assert!(mkfs(&rig.disk, true).await.unwrap_err().to_string().contains(lack));
+            let (began, node) = (sim::elapsed(), rig.mount().await);
+            assert!(sim::elapsed() - began < Duration::from_secs(2));
+            assert_eq!(node.run(async move |fs| contents(fs, file).await).await, b"kept");
+        });
+    }
+}
+
+#[test]
+fn nothing_that_a_correct_array_does_makes_mkfs_refuse_it() {
+    for seed in 0..200 {
+        Sim::new(seed).block_on(async {
+            let host = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
+            let disk = SimDisk::with_controllers(host, 256 * MIB, 1 + seed as u16 % 3);
+            disk.set_faults(Faults {
+                lost_answer_rate: 0.05,
+                silent_aborts: seed % 2 == 0,
+                ..Faults::nasty()
+            });
+            mkfs(&disk, false).await.unwrap();
+        });
+    }
+}
+
 /// Requires that the tools leave `node` its mount while it is `away`, whatever they can still read of the volume.
 fn the_tools_spare(config: Config, away: impl Fn(&Rig, &Node), back: impl Fn(&Rig, &Node)) {
     for damaged in [None, Some(0), Some(1)] {

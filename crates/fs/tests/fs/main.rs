@@ -27,6 +27,7 @@ mod seams;
 mod set_aside;
 mod silent_nodes;
 mod slow_leave;
+mod snapshots;
 mod space;
 mod thin;
 mod thin_and_full;

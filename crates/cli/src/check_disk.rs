@@ -1,0 +1,106 @@
+//! `allmend check-disk`: tries what fencing needs of a disk, and says what fails.
+
+use std::process::ExitCode;
+
+use allmend_cluster::Room;
+use allmend_format::SLOTS_MAX;
+use allmend_iscsi::{Disk, Finding, Verdict};
+use anyhow::{Context, Result, bail};
+
+use crate::connect::DiskArgs;
+
+const EXAMPLES: &str = "\
+It changes no data. Its trials reset the LUN and fill its table of registrations for a moment, so they are not made
+while a volume is mounted. The exit status is 0 only if they were made, and nothing failed.
+
+Examples:
+  allmend check-disk iscsi://san1:3260,san2:3260
+  allmend check-disk iscsi://san1:3260 --nodes 200 --chap-file /etc/allmend/chap";
+
+/// Unless it is told a number, it looks for room for this many nodes, and is content with two.
+const NODES_TRIED: u16 = 128;
+const NODES_MIN: u16 = 2;
+
+/// Try whether a disk can fence a failed node, and how many nodes it has room for.
+#[derive(clap::Args)]
+#[command(after_help = EXAMPLES)]
+pub struct Args {
+    #[command(flatten)]
+    disk: DiskArgs,
+    /// Fail unless the disk has registrations for this many nodes. [default: count up to 128]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(SLOTS_MAX)))]
+    nodes: Option<u16>,
+    /// Make the trials though the disk holds other software's data. Whatever is using that would get errors.
+    // It lets a used LUN be tried before it is formatted; there is nothing to measure. Off, so that a wrong URL disturbs
+    // nobody. Turn it on once nothing uses the LUN. See `journal/decisions/proving-a-fence.md`.
+    #[arg(long)]
+    force: bool,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let is_fit = allmend_env::block_on(async {
+        let disk = args.disk.connect_and_warn().await?;
+        let claims_enough = show(&allmend_cluster::read_claims(&disk).await?);
+        let trials = async {
+            check_unused(&disk, args.force).await?;
+            anyhow::Ok(allmend_cluster::run_trials(&disk, args.nodes.unwrap_or(NODES_TRIED).into()).await?)
+        };
+        let (findings, room) = trials.await.context("cannot try a fence")?;
+        let fences = show(&findings);
+        let has_room = !fences || show_room(room, args.nodes.unwrap_or(NODES_MIN).into());
+        anyhow::Ok(claims_enough && fences && has_room)
+    })?;
+    println!("{} is {}fit for a volume.", args.disk.url, if is_fit { "" } else { "not " });
+    Ok(if is_fit { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Fails if the trials could disturb somebody.
+async fn check_unused(disk: &Disk, force: bool) -> Result<()> {
+    if let Ok(superblock) = allmend_fs::read_either_place(disk).await {
+        // A node that mounted during the trials would take their reservation for the volume's own.
+        if !disk.is_reserved().await? {
+            bail!(allmend_cluster::Error::NoReservation);
+        }
+        return Ok(allmend_cluster::check_nobody_lives(disk, &superblock).await?);
+    }
+    match allmend_fs::find_occupant(disk).await? {
+        Some(occupant) if !force => {
+            bail!("the disk holds {occupant}; check the URL, and give --force if nothing is using it")
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Prints the findings. False if the disk lacks something.
+fn show(findings: &[Finding]) -> bool {
+    for Finding { need, verdict } in findings {
+        match verdict {
+            Verdict::Met => println!("has      {need}"),
+            Verdict::Unmet(why) => println!("LACKS    {need}\n         {why}."),
+            Verdict::Unknown(why) => println!("may lack {need}\n         {why}."),
+        }
+    }
+    !findings.iter().any(|finding| matches!(finding.verdict, Verdict::Unmet(_)))
+}
+
+/// Prints how many nodes fit. False if they are fewer than `nodes_min`.
+fn show_room(room: Option<Room>, nodes_min: usize) -> bool {
+    let Some(room) = room else {
+        println!(
+            "may lack room for {nodes_min} nodes\n         It admits no made-up name, so nothing could be counted."
+        );
+        return true;
+    };
+    let (Room { registrations, per_node, .. }, nodes) = (room, room.nodes());
+    let bound = if room.is_limit { "" } else { "at least " };
+    let count = format!(
+        "room for {bound}{nodes} nodes: it takes {bound}{registrations} registrations, and a node needs {per_node}"
+    );
+    match nodes >= nodes_min {
+        true => println!("has      {count}"),
+        false => {
+            println!("LACKS    room for {nodes_min} nodes\n         It has {count}. Raise the array's limit.")
+        }
+    }
+    nodes >= nodes_min
+}

@@ -1,0 +1,124 @@
+//! Getting the reservation back from Linux's LIO, when that has restarted.
+//!
+//! LIO ties even an all-registrants reservation to one registration, which is the sentinel's. After a restart it keeps
+//! each saved registration asleep until it knows that initiator's name (`core_scsi3_check_aptpl_registration`), and
+//! without an access list it learns a name only by a login. Until then it shows no reservation.
+//!
+//! So the sentinel is moved to a name that every node knows, and whoever misses the reservation logs in under that name
+//! and looks again. Nothing is taken anew: a reservation that the disk has not saved stays lost.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{reached, sleep, spawn, timeout};
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::aside::Aside;
+use crate::disk::Initiator;
+use crate::negotiation::UNAUTHORIZED;
+use crate::path::Path;
+use crate::session::Session;
+use crate::vendor::Vendor;
+use crate::{Result, keys, reinstate};
+
+/// Volumes depend on it, so it can never change.
+const NAME: &str = "iqn.2026-01.org.allmend:sentinel";
+/// A target that is starting may turn a login away, or have only some of its portals yet.
+const WAKING_ATTEMPTS: usize = 4;
+const WAKING_PAUSE: Duration = Duration::from_millis(500);
+const MOVE_MAX: Duration = Duration::from_secs(10);
+
+impl Session {
+    /// Whether the reservation stands, or does once the sentinel has been woken. `read` sends READ RESERVATION.
+    pub async fn find_reservation<E>(
+        &self,
+        mut read: impl AsyncFnMut() -> Result<Bytes, E>,
+    ) -> Result<bool, E> {
+        if keys::is_fence(&read().await?) {
+            return Ok(true);
+        }
+        let mut names = self.sentinel_names.borrow().clone();
+        if self.vendor.get() == Vendor::Lio {
+            names.insert(NAME.to_owned());
+        }
+        for _ in 0..WAKING_ATTEMPTS {
+            let (mut logins, mut has_failed) = (FuturesUnordered::new(), false);
+            for path in self.all_paths() {
+                for name in &names {
+                    // Any ISID will do. With our own, nodes that come together do not end each other's logins.
+                    let portal = path.portal.posing_as(name.clone(), path.portal.twin().isid());
+                    logins.push(async move { portal.log_in().await });
+                }
+            }
+            while let Some(login) = logins.next().await {
+                match login {
+                    Ok(link) => drop(spawn(link.log_out())),
+                    Err(error) => has_failed |= error.kind() != UNAUTHORIZED,
+                }
+                if keys::is_fence(&read().await?) {
+                    reached("the sentinel was woken");
+                    tracing::info!("the disk has restarted, and has given its reservation back");
+                    return Ok(true);
+                }
+            }
+            if !has_failed {
+                break;
+            }
+            sleep(WAKING_PAUSE).await;
+        }
+        Ok(false)
+    }
+}
+
+impl Initiator {
+    /// Learns the names of the sentinel, whose key is `key`. On LIO it moves the sentinel to [`NAME`].
+    ///
+    /// The names are kept on a disk of any vendor, since appliances sell LIO as their own.
+    pub(crate) async fn anchor(&self, key: u64) -> Result<()> {
+        let session = &self.shared.session.0;
+        if session.vendor.get() == Vendor::Allmend {
+            return Ok(());
+        }
+        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
+        let listed = reinstate::parse(&status).into_iter().filter(|nexus| nexus.key == key);
+        let names: BTreeSet<_> = listed.map(|nexus| nexus.initiator_name).collect();
+        let must_move = session.vendor.get() == Vendor::Lio && names.iter().any(|name| name != NAME);
+        session.sentinel_names.replace(names);
+        // An access list refuses the name. But LIO knows the names of that list as it starts, and needs no login.
+        if must_move && timeout(MOVE_MAX, move_sentinel(session, key)).await != Ok(Some(())) {
+            tracing::debug!("the sentinel keeps its name");
+        }
+        Ok(())
+    }
+}
+
+/// Registers [`NAME`] under the sentinel's key, and preempts that key. LIO spares the sender, and hands it the
+/// reservation in the same step (`core_scsi3_pro_preempt`). If this is cut short, the next mount finishes it.
+async fn move_sentinel(session: &Session, key: u64) -> Option<()> {
+    let path = session.all_paths().into_iter().find(|path| session.is_carrier(path))?;
+    let portal = path.portal.posing_as(NAME.to_owned(), path.portal.twin().isid());
+    let heir = Aside::open(session, &path, portal).await?;
+    heir.send(keys::register(key)).await.result.ok()?;
+    keys::preempt(async |request| heir.send(request).await, key, key).await.ok()?;
+    reached("the sentinel was moved");
+    Some(())
+}
+
+/// Has LIO save the session's registration again after each new login. Another node's change may have been saved
+/// while this one's was still asleep, and a second restart would then lose it.
+pub(crate) async fn keep_saved(session: Rc<Session>, key: u64) {
+    let mut saved = session.logins();
+    let carrier =
+        || -> Option<Rc<Path>> { session.all_paths().into_iter().find(|path| session.is_carrier(path)) };
+    while session.until(|| session.logins() != saved && carrier().is_some()).await && !session.has_given_up()
+    {
+        saved = session.logins();
+        if let Some(path) = carrier() {
+            // It changes nothing, and is refused if the path does not have the key.
+            let _ = session.ask(&path, keys::change_key(key, key)).await;
+        }
+    }
+}

@@ -1,0 +1,262 @@
+//! Fencing an initiator that was made up for the purpose, to see whether the disk does its part.
+//!
+//! The only write that is sent is a compare-and-write against random bytes. The disk checks its sender's rights like
+//! those of any write, and it can never match.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_device::{Fencing, Finding, Trials, Verdict};
+use allmend_env::{now, random, sleep, timeout};
+use async_trait::async_trait;
+
+use crate::aside::Aside;
+use crate::disk::Initiator;
+use crate::path::Path;
+use crate::queue::Request;
+use crate::vendor::Vendor;
+use crate::wire::scsi::{Cdb, op, sense_key};
+use crate::{Error, Options, Result, SECTOR_BYTES, keys, probe, reinstate};
+
+const FLUSH: &str = "a cache that can be flushed when its storage is full";
+const SECOND_INITIATOR: &str = "room for a second initiator";
+const COMPARISON: &str = "a COMPARE AND WRITE that compares";
+const NAMES: &str = "a READ FULL STATUS that names each session";
+const PREEMPTION: &str = "a PREEMPT AND ABORT that shuts its victim out";
+const TAKEOVER: &str = "a login that ends another initiator's session";
+const RESET: &str = "LOGICAL UNIT RESET";
+
+/// An array may refuse a login or a reset for a moment, as while it fails over.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(1);
+const REFUSAL_PAUSE: Duration = Duration::from_millis(250);
+/// The made-up initiator has one path, which may be lost. The trial is then made again on another.
+const ATTEMPT_MAX: Duration = Duration::from_secs(60);
+const ATTEMPTS: usize = 3;
+/// A connection that a trial ends has ended by then.
+const DISTURBANCE: Duration = Duration::from_secs(5);
+
+#[async_trait(?Send)]
+impl Trials for Initiator {
+    async fn examine_cache(&self) -> Result<Finding> {
+        const RISK: &str = "If its storage runs out with writes in that cache, no dead node can be recovered";
+        let (session, lun) = (&self.shared.session.0, self.shared.unit.lun);
+        let verdict = match probe::is_thin_behind_a_volatile_cache(session, lun).await? {
+            Some(false) => Verdict::Met,
+            Some(true) => Verdict::Unmet(format!(
+                "The LUN is thin, and has a volatile write cache. {RISK}. Turn the cache off, or make the LUN thick"
+            )),
+            None => Verdict::Unknown(format!(
+                "The LUN is thin, and does not say whether its write cache is volatile. {RISK} until it has more"
+            )),
+        };
+        Ok(Finding { need: FLUSH, verdict })
+    }
+
+    async fn try_fence(&self, victim_key: u64) -> Result<Vec<Finding>> {
+        let key = keys::family(victim_key);
+        for _ in 0..ATTEMPTS {
+            let attempt = timeout(ATTEMPT_MAX, self.fence_made_up_initiator(key)).await;
+            let listed = self.read_keys().await?;
+            if !self.registered_key().is_some_and(|own| listed.contains(&own)) {
+                // Another `mkfs` has taken the disk, so whatever has failed is not the disk's fault.
+                return Err(Error::Fenced);
+            }
+            if listed.contains(&key) {
+                self.remove_key(key).await?;
+            }
+            if let Ok(findings) = attempt {
+                let mut findings = findings?;
+                findings
+                    .push(Finding { need: RESET, verdict: insist(async || self.try_reset().await).await? });
+                return Ok(findings);
+            }
+        }
+        Err(Error::Protocol("it takes a second login, and then answers no command".to_owned()))
+    }
+
+    async fn count_free_registrations(&self, key: u64, most: usize) -> Result<usize> {
+        let key = keys::family(key);
+        let count = async {
+            for count in 0..most {
+                // A registration outlasts its session, so only one is open at a time.
+                let Some(other) = self.make_up_initiator(count).await.filter(|it| it.may_register) else {
+                    return Err(Error::Rejected("a login under another name".to_owned()));
+                };
+                let registered = timeout(ATTEMPT_MAX, other.aside.send(keys::register(key))).await;
+                match registered.map_err(|_| Error::Closed)?.result {
+                    Ok(_) => {}
+                    Err(Error::TooManyRegistrations | Error::Rejected(_)) => return Ok(count),
+                    Err(error) => return Err(error),
+                }
+            }
+            Ok(most)
+        };
+        let count = count.await;
+        self.remove_key(key).await.and(count)
+    }
+}
+
+/// A second session, which stands for another node.
+struct MadeUp {
+    aside: Aside,
+    /// False if the disk's access list has refused a new name, so that it has ours.
+    has_own_name: bool,
+    /// On LIO, taking one registration of a name away stops the writes of all that have that name.
+    may_register: bool,
+}
+
+impl Initiator {
+    /// Logs in beside one of the carriers, which `turn` picks.
+    async fn make_up_initiator(&self, turn: usize) -> Option<MadeUp> {
+        let (session, began) = (&self.shared.session.0, now());
+        let carriers = || -> Vec<Rc<Path>> {
+            session.all_paths().into_iter().filter(|path| session.is_carrier(path)).collect()
+        };
+        while session.until(|| !carriers().is_empty()).await {
+            let path = carriers().into_iter().cycle().nth(turn)?;
+            let twin = path.portal.twin();
+            let stranger = twin.posing_as(Options::default().initiator_name, twin.isid());
+            if let Some(aside) = Aside::open(session, &path, stranger).await {
+                return Some(MadeUp { aside, has_own_name: true, may_register: true });
+            }
+            if let Some(aside) = Aside::open(session, &path, twin).await {
+                return Some(MadeUp {
+                    aside,
+                    has_own_name: false,
+                    may_register: session.vendor.get() != Vendor::Lio,
+                });
+            }
+            if began.elapsed() >= REFUSAL_PATIENCE * 10 {
+                break;
+            }
+            sleep(REFUSAL_PAUSE).await;
+        }
+        None
+    }
+
+    async fn fence_made_up_initiator(&self, key: u64) -> Result<Vec<Finding>> {
+        let lacking = |why| Ok(vec![Finding { need: SECOND_INITIATOR, verdict: Verdict::Unmet(why) }]);
+        let Some(MadeUp { aside: victim, has_own_name, may_register }) = self.make_up_initiator(0).await
+        else {
+            return lacking(
+                "It takes no second login. Let several initiators use the LUN at once".to_owned(),
+            );
+        };
+        let verdict = match has_own_name {
+            true => Verdict::Met,
+            false => Verdict::Unknown(
+                "It admits no made-up name, so this machine's own was used. See to it that every node can log in \
+                 under every other's name, from its own address and with its own secret"
+                    .to_owned(),
+            ),
+        };
+        let mut findings = vec![Finding { need: SECOND_INITIATOR, verdict }];
+        if may_register {
+            if let Err(error) = victim.send(keys::register(key)).await.result {
+                return lacking(format!("A second registration has failed: {error}"));
+            }
+            let compared = judge(
+                try_write(&victim).await?,
+                "It refuses a registered initiator, or its sector always matches",
+            );
+            findings.push(Finding { need: COMPARISON, verdict: compared });
+            findings.push(Finding { need: NAMES, verdict: self.try_naming(victim.path()).await });
+            findings.push(Finding { need: PREEMPTION, verdict: self.try_preemption(&victim, key).await? });
+            let _ = victim.send(keys::change_key(key, 0)).await;
+        }
+        findings
+            .push(Finding { need: TAKEOVER, verdict: insist(async || try_takeover(&victim).await).await? });
+        Ok(findings)
+    }
+
+    async fn try_naming(&self, path: &Path) -> Verdict {
+        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
+        let is_named = reinstate::parse(&status).iter().any(|nexus| nexus.isid == path.portal.isid());
+        judge(
+            is_named,
+            "A fencer must learn a dead node's name and ISID to end its session. Use a target that lists them",
+        )
+    }
+
+    async fn try_preemption(&self, victim: &Aside, key: u64) -> Result<Verdict> {
+        match self.remove_key(key).await {
+            Err(Error::Rejected(why)) => {
+                Ok(Verdict::Unmet(format!("It rejects the command ({why}). Use a target that has it")))
+            }
+            Err(error) => Err(error),
+            Ok(()) => {
+                let is_refused = victim.send(hopeless_swap()).await.result == Err(Error::Fenced);
+                Ok(judge(
+                    is_refused,
+                    "It takes the writes of an initiator that has been fenced. Use another target",
+                ))
+            }
+        }
+    }
+
+    async fn try_reset(&self) -> Result<Verdict> {
+        self.shared.session.0.on_trial_until.set(now() + DISTURBANCE);
+        match self.shared.session.0.send_reset().await {
+            Err(Error::Rejected(why)) => Ok(Verdict::Unmet(format!(
+                "It refuses the reset ({why}), without which a recovery can take minutes. Allow resets at the array"
+            ))),
+            reset => reset.map(|()| Verdict::Met),
+        }
+    }
+
+    /// Preempts `key`, and leaves its sessions alone.
+    async fn remove_key(&self, key: u64) -> Result<()> {
+        let own_key = self.registered_key().ok_or(Error::Fenced)?;
+        keys::evict(async |request| self.send(request).await, own_key, key).await.map(drop)
+    }
+}
+
+/// Logs in under the name and ISID of `victim`, and looks whether its connection still answers.
+async fn try_takeover(victim: &Aside) -> Result<Verdict> {
+    const RISK: &str = "so a dead node's last writes could land after its recovery";
+    let ping = || Request::reading(Cdb::new(op::TEST_UNIT_READY, 0), 0);
+    let _ = victim.send(ping()).await;
+    let (path, login) = (victim.path(), victim.path().logins.get());
+    victim.session().on_trial_until.set(now() + DISTURBANCE);
+    let link = path.portal.log_in().await;
+    // The victim logs in again at once, which may end our login before it has been answered.
+    if !path.is_in_login(login) || victim.ask(ping()).await.result == Err(Error::Closed) {
+        return Ok(Verdict::Met);
+    }
+    Ok(Verdict::Unmet(match link {
+        Ok(_) => format!("It lets the old session go on, {RISK}. Use another target"),
+        Err(error) => {
+            format!("It refuses that login ({error}), {RISK}. Let nodes log in under each other's names")
+        }
+    }))
+}
+
+/// Whether the disk lets `initiator` write, and finds that the sector differs.
+async fn try_write(initiator: &Aside) -> Result<bool> {
+    let reply = initiator.send(hopeless_swap()).await;
+    match reply.result {
+        Err(error @ (Error::Medium(_) | Error::Closed)) => Err(error),
+        _ => Ok(reply.sense.key == sense_key::MISCOMPARE),
+    }
+}
+
+/// It is aimed at the second sector, which a volume leaves unused, in case a disk writes without comparing.
+fn hopeless_swap() -> Request {
+    let noise = (0..2 * SECTOR_BYTES / 8).flat_map(|_| random().to_le_bytes());
+    Request::writing(Cdb::on_sectors(op::COMPARE_AND_WRITE, 0, 1, 1), noise.collect())
+}
+
+fn judge(is_met: bool, otherwise: &str) -> Verdict {
+    if is_met { Verdict::Met } else { Verdict::Unmet(otherwise.to_owned()) }
+}
+
+/// Repeats `trial` while the disk's refusal may be a passing one.
+async fn insist(trial: impl AsyncFn() -> Result<Verdict>) -> Result<Verdict> {
+    let began = now();
+    loop {
+        match trial().await? {
+            Verdict::Unmet(_) if began.elapsed() < REFUSAL_PATIENCE => sleep(REFUSAL_PAUSE).await,
+            verdict => return Ok(verdict),
+        }
+    }
+}

@@ -1,0 +1,143 @@
+//! `allmend check-disk`, `mkfs` on a disk that fails it, and volumes that were made before their disk came to fail it.
+
+use std::fs;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+
+use crate::common::*;
+
+const UNFIT: [(&str, &str); 5] = [
+    ("refuses_resets=true", "LOGICAL UNIT RESET"),
+    ("refuses_takeovers=true", "a login that ends another initiator's session"),
+    ("refuses_preemptions=true", "a PREEMPT AND ABORT"),
+    ("declares_volatile_cache=true", "a cache that can be flushed"),
+    ("registrations_max=1", "room for a second initiator"),
+];
+
+fn tell_disk(farm: &Farm, order: &[&str]) -> String {
+    farm.must([&["disk"], order, &["--dir", farm.dir().join("disk").to_str().unwrap()]].concat())
+}
+
+fn disk_stats(farm: &Farm) -> serde_json::Value {
+    serde_json::from_str(&tell_disk(farm, &["stats", "--json"])).unwrap()
+}
+
+/// The disk's first MiB, its keys, and whether it is reserved.
+fn state_of(farm: &Farm) -> (Vec<u8>, Vec<u64>, bool) {
+    allmend_env::block_on(async {
+        let disk = allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
+        let start = disk.read(0, 1 << 20).await.unwrap().to_vec();
+        (start, disk.read_keys().await.unwrap(), disk.is_reserved().await.unwrap())
+    })
+}
+
+fn two_controllers() -> Setup {
+    Setup { disk_options: vec!["--listen", "127.0.0.1:0"], ..Setup::default() }
+}
+
+#[test]
+fn a_sound_disk_passes_and_is_left_as_it_was_whether_blank_or_not() {
+    let farm = Farm::unformatted(two_controllers());
+    for _ in 0..2 {
+        let before = state_of(&farm);
+        assert!(farm.must(["check-disk", &farm.url()]).contains("room for at least 128 nodes"));
+        assert!(state_of(&farm) == before);
+        assert!(!farm.must(["mkfs", &farm.url(), "--force"]).contains("lost the path"));
+    }
+}
+
+#[test]
+fn it_says_how_many_nodes_the_registrations_allow() {
+    let farm = Farm::with(0, two_controllers());
+    tell_disk(&farm, &["faults", "registrations_max=128"]);
+    assert!(farm.must(["check-disk", &farm.url()]).contains("room for 62 nodes"));
+    farm.run(["check-disk", &farm.url(), "--nodes", "64"]).expect_refusal("LACKS    room for 64 nodes");
+    farm.mount(0);
+    farm.finish();
+}
+
+#[test]
+fn it_names_what_a_disk_lacks_and_mkfs_refuses_that_disk() {
+    for (fault, lack) in UNFIT {
+        let farm = Farm::unformatted(Setup { disk_options: vec!["--fault", fault], ..Setup::default() });
+        let before = state_of(&farm);
+        farm.run(["check-disk", &farm.url()]).expect_refusal(&format!("LACKS    {lack}"));
+        farm.run(["mkfs", &farm.url()]).expect_refusal(&format!("lacks {lack}"));
+        assert!(state_of(&farm) == before, "something is left behind with {fault}");
+    }
+}
+
+#[test]
+fn it_disturbs_no_mounted_volume() {
+    let farm = Farm::new(1);
+    let resets = || disk_stats(&farm)["total"]["resets"].as_u64().unwrap();
+    let before = resets();
+    farm.run(["check-disk", &farm.url(), "--force"]).expect_refusal("is mounted by");
+    assert_eq!(resets(), before);
+    farm.finish();
+}
+
+#[test]
+fn nor_a_disk_with_other_softwares_data_unless_forced() {
+    let farm = Farm::unformatted(Setup::default());
+    allmend_env::block_on(async {
+        let disk = allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
+        disk.write(0, b"XFSB".repeat(256).into()).await.unwrap();
+    });
+    let before = state_of(&farm);
+    farm.run(["check-disk", &farm.url()]).expect_refusal("XFS");
+    assert_eq!(disk_stats(&farm)["total"]["resets"], 0);
+    farm.must(["check-disk", &farm.url(), "--force"]);
+    assert!(state_of(&farm) == before);
+}
+
+#[test]
+fn a_volume_that_exists_on_an_unfit_disk_mounts_and_recovers_its_dead() {
+    let farm = Farm::new(0);
+    tell_disk(
+        &farm,
+        &["faults", "refuses_resets=true", "refuses_takeovers=true", "declares_volatile_cache=true"],
+    );
+    let nodes = [0, 1].map(|index| farm.mount(index));
+    fs::write(nodes[0].path("frame"), "closed").unwrap();
+
+    // The disk holds a write of the dead node, so that its guardian and its successor both come to fence it.
+    let slow = r#"slow_ranges=[{"offset":4194304,"bytes":17179869184,"delay_ms":3000}]"#;
+    tell_disk(&farm, &["faults", "unabortable_writes=true", "late_writes_ms=3000", slow]);
+    std::thread::scope(|scope| {
+        scope.spawn(|| fs::write(nodes[0].path("held"), contents(1, 1 << 16)));
+        wait_until("a write to be held", || disk_stats(&farm)["total"]["slowed"] != 0);
+        nodes[0].kill();
+    });
+    tell_disk(&farm, &["faults", "slow_ranges=[]"]);
+    let successor = farm.mount(0);
+    assert!([&nodes[1], &successor].iter().all(|node| fs::read(node.path("frame")).unwrap() == b"closed"));
+    farm.finish();
+}
+
+#[test]
+fn and_outlasts_a_controller_that_dies_with_its_registrations() {
+    let farm = Farm::with(3, two_controllers());
+    tell_disk(&farm, &["faults", "refuses_resets=true", "latency_us=2000"]);
+    let (frames, is_over) = ([0; 3].map(AtomicUsize::new), AtomicBool::new(false));
+    let wait_for_frames = || {
+        for count in &frames {
+            let before = count.load(SeqCst);
+            wait_until("more frames", || count.load(SeqCst) > before + 10);
+        }
+    };
+    in_parallel(4, |index| match frames.get(index) {
+        Some(count) => {
+            while !is_over.load(SeqCst) {
+                fs::write(farm.path(index, index.to_string()), contents(1, 1 << 16)).unwrap();
+                count.fetch_add(1, SeqCst);
+            }
+        }
+        None => {
+            wait_for_frames();
+            tell_disk(&farm, &["controller", "0", "dead", "--lose-registrations"]);
+            wait_for_frames();
+            is_over.store(true, SeqCst);
+        }
+    });
+    farm.finish();
+}
