@@ -127,7 +127,7 @@ impl Farm {
                 mount.tell_to_leave(self);
             }
         }
-        self.disk.set_faults(Default::default());
+        self.disk.set_faults(self.scenario.calm_disk.clone());
         self.disk.stall(Duration::ZERO);
         self.start_disk();
     }

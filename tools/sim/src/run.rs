@@ -106,6 +106,7 @@ async fn live(farm: &Rc<Farm>) {
     let disk = farm.connect("iqn.2027-01.sim:mkfs").await.expect("the disk is up");
     allmend_fs::mkfs(&disk, plan, false).await.expect("mkfs failed");
     disk.close();
+    farm.disk.set_faults(farm.scenario.calm_disk.clone());
     for host in &farm.hosts {
         spawn(mount::supervise(farm.clone(), *host));
     }

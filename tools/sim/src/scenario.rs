@@ -81,6 +81,8 @@ pub struct Scenario {
     /// How many of them a node uses at a time.
     pub paths: u8,
     pub disk: Faults,
+    /// What is left of those before the storm, and after it.
+    pub calm_disk: Faults,
     /// Whether sectors go bad for good.
     pub wears: bool,
     pub network: Network,
@@ -158,7 +160,9 @@ impl Scenario {
             disk: match (Faults { hangs_hold_writes: seed.is_multiple_of(2), ..draw_disk(weather) }) {
                 faults if is_quirky => faults.with_quirks(seed),
                 faults => faults,
-            },
+            }
+            .with_weak_fence(seed, controllers),
+            calm_disk: Faults::default().with_weak_fence(seed, controllers),
             wears: weather == Weather::Storm && seed % 16 >= 14,
             network: Network {
                 latency_max: Duration::from_micros(pick(&[30, 120, 1000])),

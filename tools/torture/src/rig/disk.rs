@@ -58,6 +58,7 @@ impl Rig {
         command.args(["--preset", &self.options.disk_preset, "--seed", &seed.to_string()]);
         command
             .args(matches!(self.options.seed % 8, 4 | 5).then(|| format!("--quirks={}", self.options.seed)));
+        command.args(self.weak_fence().iter().map(|fault| format!("--fault={fault}=true")));
         command.args(&self.options.disk_args);
         self.cluster.start_disk(command)?;
         ensure!(
@@ -65,6 +66,16 @@ impl Rig {
             "the disk does not listen"
         );
         Ok(())
+    }
+
+    /// The faults that weaken the disk's fence, for three seeds in 32.
+    fn weak_fence(&self) -> &'static [&'static str] {
+        match (self.options.seed % 32, self.options.controllers) {
+            (7 | 9, 1) => &["preempts_like_lio", "restarts_like_lio"],
+            (7, _) => &["restores_older_keys"],
+            (9 | 13, _) => &["preempts_without_waiting"],
+            _ => &[],
+        }
     }
 
     pub fn kill_disk(&mut self) {
