@@ -119,6 +119,42 @@ fn writes_in_flight_on_a_portal_group_that_goes_away_are_outwaited_before_the_ot
     });
 }
 
+/// Crashes the target's machine, and waits until it serves the lasting disk.
+fn reboot() {
+    let mut switch = TcpStream::connect(setting("ALLMEND_TEST_SWITCH")).unwrap();
+    writeln!(switch, "reboot").unwrap();
+    let _ = io::read_to_string(switch);
+    let chap = Chap::from_file(setting("ALLMEND_TEST_CHAP").as_ref()).ok();
+    let (url, began) = (setting("ALLMEND_TEST_LASTING_DISK").parse().unwrap(), std::time::Instant::now());
+    let connect =
+        async || allmend_iscsi::connect(&url, Options { chap: chap.clone(), ..Options::default() }).await;
+    while allmend_env::block_on(async { connect().await.is_err() }) {
+        assert!(began.elapsed().as_secs() < 150, "the target has not come back");
+        std::thread::sleep(std::time::Duration::from_millis(200));
+    }
+}
+
+/// The last reboot finds nobody mounted, so that no node can remember anything.
+#[test]
+#[ignore = "needs another target, which can be rebooted"]
+fn reboots_of_the_target_cost_no_mount_and_call_for_no_fsck() {
+    reboot();
+    let farm = Farm::on_disk(setting("ALLMEND_TEST_LASTING_DISK"));
+    live_through(&farm, |moment| {
+        if let Moment::AtWork(wait_for_frames) = moment {
+            for _ in 0..2 {
+                reboot();
+                wait_for_frames();
+            }
+        }
+    });
+    reboot();
+    let node = farm.spawn(0, |mount| _ = mount.args(["--chap-file", &setting("ALLMEND_TEST_CHAP")]));
+    node.wait_until_mounted();
+    assert!(fs::read(node.path("frames/0")).unwrap() == frame(0));
+    farm.unmount_all();
+}
+
 enum Moment<'a> {
     /// With the means to wait for more work to be done.
     AtWork(&'a dyn Fn()),
@@ -193,5 +229,6 @@ fn live_through(farm: &Farm, at: impl Fn(Moment)) {
         assert!(fs::read(fresh.path(format!("frames/{number}"))).unwrap() == frame(number), "frame {number}");
     }
     farm.unmount_all();
+    farm.must(["check-disk", &url, "--nodes", "8", "--chap-file", &chap]);
     farm.must(["fsck", &url, "--chap-file", &chap]);
 }

@@ -96,9 +96,9 @@ impl Farm {
         farm
     }
 
-    /// A disk that somebody else serves, as it is.
+    /// A disk that somebody else serves, as it is. An emulated one takes long to reboot.
     pub fn on_disk(url: String) -> Self {
-        let farm = Self::empty(Setup::default());
+        let farm = Self::empty(Setup { time_limit: Duration::from_secs(600), ..Setup::default() });
         *farm.url.lock().unwrap() = url;
         farm
     }
