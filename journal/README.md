@@ -15,6 +15,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [choosing-paths](decisions/choosing-paths.md): two paths in use, and spares that stay logged in.
 - [ways-of-real-arrays](decisions/ways-of-real-arrays.md): no HEAD OF QUEUE, and how long to stay away when a target asks.
+- [proving-a-fence](decisions/proving-a-fence.md): a login or a reset on a disk that we do not know, and a trial before `mkfs`.
 - [view](decisions/view.md): 1,024 members behind a compare-and-write of one sector.
 - [peer-connections](decisions/peer-connections.md): numbered messages, so that no connection need be refused.
 - [redo-journal](decisions/redo-journal.md): group commit, release records, and a replay in one pass.
@@ -156,6 +157,7 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [The node's own `syncfs` made `umount` say `EBUSY`](bugs/own-syncfs-made-umount-fail.md)
 - [Pages stayed behind a busy one while their node was silent](bugs/pages-stay-behind-a-busy-one.md)
 - [Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were](bugs/reads-gave-zeros-past-the-end.md)
+- [A reboot of an LIO target stopped every node until `fsck`](bugs/a-reboot-of-lio-stopped-every-node.md)
 - [On an array that refuses resets, a failover or a quick remount stopped the farm for 3 minutes](bugs/refused-reset-stops-the-farm.md)
 - [A running program was kept from writers on its own node only](bugs/running-program-is-guarded-on-one-node.md)
 - [A small `writev` of many segments was not atomic](bugs/scattered-write-is-torn.md)

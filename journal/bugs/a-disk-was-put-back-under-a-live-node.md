@@ -39,3 +39,13 @@ A disk that takes back confirmed writes breaks its contract, and not every such 
 If no connection breaks, the node writes for up to 0.1 s more. So unmount everywhere before a restore.
 
 To see every case, each write would have to be followed by a heartbeat before it counts, and be conditional on the one before. SCSI has no such write. `a_node_stops_even_if_the_snapshot_has_its_last_heartbeat` is expected to fail.
+
+## The last commit
+
+The window of 0.1 s mattered most when the node had committed in it: its pool and its cached blocks then run ahead of the disk. So the first sector of the last confirmed commit is now a witness too (`journal/src/last_commit.rs`).
+It costs a third read at each login, beside the others, and two stores to memory for each commit.
+
+What a snapshot has in that place may be anything, so "what does not decode proves nothing" cannot serve. The test is whether the commit's seal is off by more than 8 of its 64 bits, in two readings that agree.
+The commit is forgotten before its place is unmapped or written again. A node that was fenced and replayed finds it gone too, so the snapshot is named as the cause only if the control sector shows no fence.
+
+`fs/tests/fs/snapshots.rs` has the test. What is left is a snapshot that has the last heartbeat *and* the last commit, and lacks only data or another node's work.

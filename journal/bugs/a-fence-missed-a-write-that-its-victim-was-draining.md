@@ -56,7 +56,7 @@ All are in `cluster/tests/simulated/failovers.rs`. In each, without its fix, a w
 - `a_change_of_key_that_was_lost_with_its_connection_does_not_bring_the_plain_key_back`.
 - `a_fence_waits_for_a_draining_victims_write_though_the_array_gives_the_plain_key_back`, and the one after it.
 
-`so_does_a_fence_on_such_an_array_if_it_refuses_resets_too` and the one after it show what is left, and are expected to fail.
+`so_does_a_fence_on_such_an_array_if_it_refuses_resets_too` and the one after it showed what was left, until [the mark](#the-mark).
 
 ## Cost
 
@@ -64,4 +64,26 @@ None in the format. A node that dies or is fenced in such a drain now costs a re
 
 With several paths, a mount and a fence each list the keys once more. A dead node that lacks a path costs a reset if its fencer has logged in since it lost that path, as a later mount or `allmend fence` has.
 Its replay then waits for every write that the array holds. A portal group that no node can reach counts as such a path. A fencer of an older release makes no such check.
-A second tester held a bystander's write for 45 s, and such a recovery took 40 s where it had taken one ([the script](../../tests/known-bugs/hangs/recovery_behind_a_bystander.py)). The check stays, since the write that it guards against would damage the volume unseen.
+A second tester held a bystander's write for 45 s, and such a recovery took 40 s where it had taken one. The check stays, since the write that it guards against would damage the volume unseen.
+
+## The mark
+
+The suspects were a guess, which could be wrong both ways: a late write where the array ended no session or refused the reset, and a needless reset that waited for a bystander. With the feature `drain-marks` the victim says it.
+It writes "draining" in its control sector before a drain's first command, and takes that away when nothing is in doubt (`iscsi/src/drain_mark.rs`). A fencer reads the mark in the compare-and-write that leaves its note.
+It demands a reset if the mark is set, and asks nothing about suspects. Those remain for a victim whose sector has no mark at all.
+
+`paths.pml` came first, with an array that may put the plain key back at any step. It holds over 15.4 million states, and has a counterexample for each of these:
+
+| Taken out | What happens |
+|---|---|
+| The mark | The late write above. |
+| The look for a note while marking | The fencer has read "not draining", and the drain begins afterwards. |
+| The count | As a flag, a clearing write that was lost with its connection lands during the next drain. So the mark is a count, odd while draining. |
+| Keeping it while a write is in doubt | A drain that was cut short looks as if it had ended. |
+
+The mark is not written through the ordinary queue. There it could itself come to be in doubt, and wait for the drain that waits for it. The registrar sends it on the path that is about to drain.
+
+A first version had each mount write "not draining" after its claim. The claim now says so itself, so a mount sends no more than before. A drain costs two reads and two writes more, of which its callers wait for one each.
+While the control sector cannot be written the drain waits, and a path in standby cannot begin one. To go on without the mark would be to give the fencer a wrong answer.
+
+The two tests that were expected to fail now pass. `a_fence_while_a_controller_is_away_waits_for_no_bystanders_write` has the bystander.

@@ -26,3 +26,7 @@ In `crates/fs/tests/fs/thin_and_full.rs`, `ten_nodes_fill_a_disk_that_has_a_vola
 ## Cost
 
 A refused write costs an UNMAP. A flush that cannot succeed fails after 3 s, and not at once.
+
+## Since then
+
+`mkfs` [refuses](../decisions/proving-a-fence.md#the-trial) a thin disk that says its write cache is volatile. Volumes that exist still mount, so all of the above stays.

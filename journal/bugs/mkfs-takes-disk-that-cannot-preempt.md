@@ -15,3 +15,7 @@ Before its first write, `mkfs` preempts a key that nobody has. A conflict is the
 ## Test
 
 `a_disk_that_cannot_preempt_is_refused_and_left_as_it_was`.
+
+## Since then
+
+`mkfs` [fences a made-up initiator](../decisions/proving-a-fence.md#the-trial) instead, which also shows that the victim is shut out.

@@ -31,3 +31,7 @@ names would be a proof there too. But the array lists those names only while the
 ## Cost
 
 On such an array, a bare PREEMPT by hand in the midst of a drain is taken for a lost registration. Fence with `allmend fence`.
+
+## Since then
+
+`mkfs` [refuses](../decisions/proving-a-fence.md#the-trial) an array that refuses resets. Volumes that exist still mount, so all of the above stays.

@@ -32,3 +32,7 @@ Nor can the fencer wait the write out before it replays. TCP gives a write up af
 
 A fence takes two commands and two logins for each path more, and waits at most 100 ms for each of the two logins. Two nodes that fence each other in the same moment now both stop at once.
 Before, one of them went on until its next login.
+
+## Since then
+
+`mkfs` [refuses](../decisions/proving-a-fence.md#the-trial) an array on which a login does not end another initiator's session. Volumes that exist still mount, so all of the above stays.

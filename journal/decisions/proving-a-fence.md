@@ -1,0 +1,52 @@
+# What proves a fence on a disk that we have never met
+
+## The problem
+
+Every vendor but LIO was taken to answer PREEMPT AND ABORT only when the victim's writes had ended. LIO had shown that a target can pass every command and still not wait, and FreeBSD's does not either, by its source.
+With the stand-in disk taught that (`preempts_without_waiting`), a write that it held for 20 s landed after the replay. And `mkfs` took arrays on which the other proofs fail: no reset, no login under another's name.
+
+## Options for the proof
+
+| | Cost | |
+|---|---|---|
+| Find out by a trial whether the preemption waits | | Not built. No command makes a disk hold a write, and an idle array ends a write sooner than a preemption. A trial that passes would prove nothing. |
+| Reset the unit at every fence | Every node logs in again at every death. | Not built. |
+| Treat every unknown vendor as LIO: only a login counts, and a lost portal is waited out | 180 s at every failover with a write in flight, on every array. | Kept for the targets whose reset is known not to wait. |
+| **Wait for a login under each of the victim's names. Where that cannot be had, reset.** | Below. | Chosen. |
+
+The standard asks all three of these to wait. A target that keeps none of them cannot be told from one that does.
+
+In the simulator, on an unknown vendor's disk with two controllers:
+
+| | time | resets |
+|---|---|---|
+| 64 of 66 nodes killed at once, until all are recovered | 0.71 and 0.73 s | 0 |
+| a death with a write that is held for 20 s | 20.0 s | 0 |
+| the same, with the victim's name refused | 20.0 s | 1 |
+| a controller dies under 64 nodes, at 40 ms a command, until each has beaten twice | 0.41 s | 26 and 28 |
+| a controller dies with that held write, and its node too | 23.6 and 26.1 s | 3 |
+
+The stand-in disk is known to wait, so a fence there sends what it did before.
+
+## Wrong guesses
+
+- **That 64 nodes resetting at once would make a storm.** Only a node with a write in doubt resets, and each does so once.
+- **That the last line of the table would be 20 s too.** A node's own drain cannot trust its preemption either, and a reset waits for *every* node's held writes. So bystanders that had a heartbeat on the lost path
+  stood still for those 20 s, and counted the victim's silence only afterwards. That is the price of the safe default. SCSI has nothing narrower: ABORT TASK SET reaches only the sender's own path.
+  An array that is shown to wait can be added to `iscsi/src/vendor.rs`.
+- **That a reset would do on FreeBSD.** `ctl_do_lun_reset` only flags the commands, and returns. So FreeBSD, FreeNAS and TrueNAS are treated as LIO is. That is from reading; none was run.
+- **That any successful login is a proof.** At another target port it succeeds and ends nothing. Only one at the port that READ FULL STATUS names counts, and only if that list is whole.
+
+## The trial
+
+`allmend check-disk` and `mkfs` fence a made-up initiator (`iscsi/src/trials.rs`).
+
+- **It must not write.** Whether a write is refused is asked with a compare-and-write against random bytes: a miscompare means that it was allowed, and a conflict that it was not.
+- **It never sends RELEASE.** A `mkfs` elsewhere may have come to rely on the reservation meanwhile. An all-registrants reservation goes with its last key, so the trial only unregisters, and refuses a disk that has keys and no reservation.
+- **`mkfs` makes it once it has the disk to itself,** and not first, since the reset would disturb whoever uses a LUN that was named by mistake. It does not count registrations, which takes a login and a sync for each.
+- **Behind an access list** no made-up name gets in. The trial then uses its own name with another ISID, and says that it could not try a stranger's. On LIO it registers nothing then, since removing one registration of a name stops that name's other sessions.
+- **A thin disk with a volatile cache** is known only by its own word: LBPME, WCE, and V_SUP without NV_SUP. Refusing on WCE alone would turn away arrays whose cache has a battery. One that lacks that page, as the stand-in does, passes, and `check-disk` says that it may lack this.
+
+It adds about 8 ms to `mkfs` on the stand-in disk: medians of five were 32 and 39 ms. `check-disk` takes 0.11 s there. A first version had every `mkfs` warn of the connections that its own trial had ended.
+
+It cannot find an array that binds a name to an address, or one that gives old keys back.
