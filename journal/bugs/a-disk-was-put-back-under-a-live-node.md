@@ -48,4 +48,7 @@ It costs a third read at each login, beside the others, and two stores to memory
 What a snapshot has in that place may be anything, so "what does not decode proves nothing" cannot serve. The test is whether the commit's seal is off by more than 8 of its 64 bits, in two readings that agree.
 The commit is forgotten before its place is unmapped or written again. A node that was fenced and replayed finds it gone too, so the snapshot is named as the cause only if the control sector shows no fence.
 
-`fs/tests/fs/snapshots.rs` has the test. What is left is a snapshot that has the last heartbeat *and* the last commit, and lacks only data or another node's work.
+A first version had the login wait for that read as for the others. `a_node_that_leaves_waits_for_slow_writes` then hung: with a journal that took 40 s, the read outlasted its command's 30 s, which ended the login, whose successor read again.
+Any slow journal would also have held up the heartbeats. A login now waits 100 ms more for it at most. After that it is read beside the other commands, and still stops the node, though later.
+
+`fs/tests/fs/snapshots.rs` has the tests. What is left is a snapshot that has the last heartbeat *and* the last commit, and lacks only data or another node's work.

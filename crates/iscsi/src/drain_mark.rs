@@ -90,7 +90,7 @@ impl Session {
     async fn swap_mark(&self, path: &Path, mark: &Weak<DrainMark>, is_draining: bool) -> Result<()> {
         let (durability, login) = (self.marker.durability.get(), path.logins.get());
         let offset = mark.upgrade().ok_or(Error::Closed)?.offset;
-        let old = self.read_sector(path, offset).await?;
+        let old = self.read_sector(Some(path), offset).await?;
         // Its owner drops it before freeing the slot, which would otherwise look like a fence.
         let (mark, old) = mark.upgrade().zip(old.first_chunk()).ok_or(Error::Closed)?;
         let new = match (mark.rewrite)(old, is_draining) {

@@ -78,6 +78,8 @@ pub(crate) struct Session {
     pub witnesses: RefCell<Vec<Weak<Witness>>>,
     /// Whether one of those has shown that the disk was put back to a snapshot.
     pub was_put_back: Cell<bool>,
+    /// Whether one that was too slow for a login is being read.
+    pub awaits_slow_witness: Cell<bool>,
     pub marker: Marker,
     pub resets: Resets,
     pub stats: RefCell<Stats>,

@@ -11,12 +11,12 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_device::{Testimony, Witness};
-use allmend_env::{reached, sleep};
+use allmend_env::{reached, sleep, spawn, timeout};
 use bytes::Bytes;
 use futures::future::join_all;
 
 use crate::path::Path;
-use crate::queue::Request;
+use crate::queue::{Lane, Request};
 use crate::registrar::Standing;
 use crate::session::Session;
 use crate::wire::scsi::{Cdb, op};
@@ -26,6 +26,8 @@ use crate::{Error, Result, SECTOR_BYTES};
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A sector that says nothing is read this often, in case the fault is passing.
 const READINGS_MAX: usize = 4;
+/// How much longer than for the others a path waits for a witness that may be slow. No node is suspected so soon.
+const SLOW_WITNESS_PATIENCE: Duration = Duration::from_millis(100);
 
 /// Whether a path has been vetted since it last needed to be.
 #[derive(Default)]
@@ -63,14 +65,18 @@ impl Session {
         self.witnesses.borrow().clone()
     }
 
-    /// Reads on `path`, be it a carrier or not.
-    pub async fn read_sector(&self, path: &Path, offset: u64) -> Result<Bytes> {
+    /// Reads on `path`, be it a carrier or not. Without one it reads like any caller, across any number of logins.
+    pub async fn read_sector(&self, path: Option<&Path>, offset: u64) -> Result<Bytes> {
         let cdb = Cdb::on_sectors(op::READ_16, 0, offset / SECTOR_BYTES as u64, 1);
-        self.ask(path, Request::reading(cdb, SECTOR_BYTES)).await.result
+        let request = Request::reading(cdb, SECTOR_BYTES);
+        match path {
+            Some(path) => self.ask(path, request).await.result,
+            None => self.submit(self.lun(), Lane::ordinary(&request), request).await.result,
+        }
     }
 
     /// What `witness` says, read on `path`. One that its owner has dropped meanwhile says nothing.
-    async fn hear(&self, path: &Path, witness: &Weak<Witness>) -> Result<Testimony> {
+    async fn hear(&self, path: Option<&Path>, witness: &Weak<Witness>) -> Result<Testimony> {
         for _ in 0..READINGS_MAX {
             // Another path may write the sector while this one reads it. Only what was durable before must show.
             let Some((offset, durable)) = witness.upgrade().map(|it| (it.offset.get(), it.durable.get()))
@@ -95,6 +101,10 @@ impl Session {
 
     /// Whether some witness, read on `path`, proves that nobody has begun to fence this node.
     pub async fn is_unfenced(&self, path: &Path) -> Result<bool> {
+        self.shows_no_fence(Some(path)).await
+    }
+
+    async fn shows_no_fence(&self, path: Option<&Path>) -> Result<bool> {
         for witness in self.witnesses() {
             if witness.upgrade().is_some_and(|witness| witness.precedes_preemption)
                 && self.hear(path, &witness).await? == Testimony::Unfenced
@@ -106,15 +116,14 @@ impl Session {
     }
 
     /// Fences this session from within, if a witness tells of a fence.
-    async fn vet(&self, path: &Path) -> Result<()> {
-        let witnesses = self.witnesses();
-        for testimony in join_all(witnesses.iter().map(|witness| self.hear(path, witness))).await {
+    async fn vet(self: &Rc<Self>, path: &Rc<Path>) -> Result<()> {
+        let (slow, quick): (Vec<_>, Vec<_>) =
+            self.witnesses().into_iter().partition(|it| it.upgrade().is_some_and(|it| it.may_be_slow));
+        // A reading that outlasts its command's time ends the login. One at each login would do so for ever.
+        let slow_hearing = (!slow.is_empty() && !self.awaits_slow_witness.get())
+            .then(|| spawn(self.clone().look_for_rollback(Some(path.clone()), slow.clone())));
+        for testimony in join_all(quick.iter().map(|witness| self.hear(Some(path), witness))).await {
             if testimony == Ok(Testimony::RolledBack) {
-                // A node that has been recovered also finds its writes gone.
-                if self.is_unfenced(path).await == Ok(true) {
-                    reached("the disk had taken back a write of a node that was not fenced");
-                    self.was_put_back.set(true);
-                }
                 self.standing.replace(Standing::Fenced);
                 break;
             }
@@ -129,6 +138,36 @@ impl Session {
                 }
                 self.standing.replace(Standing::Fenced);
                 break;
+            }
+        }
+        let Some(slow_hearing) = slow_hearing else { return Ok(()) };
+        timeout(SLOW_WITNESS_PATIENCE, slow_hearing).await.unwrap_or_else(|_| {
+            if !self.awaits_slow_witness.replace(true) {
+                let session = self.clone();
+                spawn(async move {
+                    let _ = session.clone().look_for_rollback(None, slow).await;
+                    session.awaits_slow_witness.set(false);
+                });
+            }
+            Ok(())
+        })
+    }
+
+    /// Fences this session from within, if one of `witnesses` has lost a durable write.
+    async fn look_for_rollback(
+        self: Rc<Self>,
+        path: Option<Rc<Path>>,
+        witnesses: Vec<Weak<Witness>>,
+    ) -> Result<()> {
+        for witness in &witnesses {
+            if self.hear(path.as_deref(), witness).await? == Testimony::RolledBack {
+                // A node that has been recovered also finds its writes gone.
+                if self.shows_no_fence(path.as_deref()).await == Ok(true) {
+                    reached("the disk had taken back a write of a node that was not fenced");
+                    self.was_put_back.set(true);
+                }
+                self.standing.replace(Standing::Fenced);
+                self.update();
             }
         }
         Ok(())

@@ -37,7 +37,13 @@ impl LastCommit {
                 Testimony::RolledBack
             };
             let (offset, durable) = (Cell::new(offset), Cell::new(NONE));
-            Witness { offset, testify: Box::new(testify), durable, precedes_preemption: false }
+            Witness {
+                offset,
+                testify: Box::new(testify),
+                durable,
+                precedes_preemption: false,
+                may_be_slow: true,
+            }
         }))
     }
 

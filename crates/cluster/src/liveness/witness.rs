@@ -51,6 +51,7 @@ pub(crate) fn of_heartbeat(me: &Rc<Registrant>, node: NodeId) -> Rc<Witness> {
             testify: Box::new(testify),
             durable: Cell::new(0),
             precedes_preemption: false,
+            may_be_slow: false,
         },
     )
 }
@@ -92,6 +93,7 @@ fn in_sector<T: InSector>(
         testify: Box::new(testify),
         durable: Cell::new(0),
         precedes_preemption: false,
+        may_be_slow: false,
     }
 }
 

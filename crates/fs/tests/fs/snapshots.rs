@@ -3,32 +3,57 @@
 use std::time::Duration;
 
 use allmend_cluster::Stopped;
-use allmend_disk::Faults;
+use allmend_disk::{Faults, SlowRange};
 use allmend_env::sleep;
 
 use crate::rig::*;
 
 const VOLUME_BYTES: u64 = 256 * MIB;
 
+/// Puts the disk back to just after a heartbeat of `node`, which has committed since. Gives what the disk then holds.
+async fn take_back_a_commit(rig: &Rig, node: &Node, faults: Faults) -> Vec<u8> {
+    let beats = || node.fs().cluster().stats().heartbeats;
+    let last_beat = beats() + 1;
+    while beats() < last_beat {
+        sleep(Duration::from_millis(1)).await;
+    }
+    let snapshot = rig.disk.peek(0, VOLUME_BYTES as usize);
+    node.run(async |fs| (mkdir(fs, fs.root(), "lost").await, fs.sync().await.unwrap())).await;
+    assert_eq!(beats(), last_beat);
+
+    rig.disk.crash();
+    rig.disk.poke(0, &snapshot);
+    rig.disk.set_faults(faults);
+    rig.disk.restart();
+    snapshot
+}
+
 #[test]
 fn a_node_writes_nothing_to_a_snapshot_that_has_its_last_heartbeat_but_not_its_last_commit() {
     on_volume(VOLUME_BYTES, async |rig| {
         let node = rig.mount().await;
-        let beats = || node.fs().cluster().stats().heartbeats;
-        let last_beat = beats() + 1;
-        while beats() < last_beat {
-            sleep(Duration::from_millis(1)).await;
-        }
-        let snapshot = rig.disk.peek(0, VOLUME_BYTES as usize);
-        node.run(async |fs| (mkdir(fs, fs.root(), "lost").await, fs.sync().await.unwrap())).await;
-        assert_eq!(beats(), last_beat);
-
-        rig.disk.crash();
-        rig.disk.poke(0, &snapshot);
-        rig.disk.restart();
+        let snapshot = take_back_a_commit(rig, &node, Faults::default()).await;
         sleep(Duration::from_secs(5)).await;
         assert_eq!(node.fs().cluster().why_stopped(), Some(Stopped::RolledBack));
         assert!(rig.disk.peek(0, snapshot.len()) == snapshot, "it has written");
+        rig.kill(&node);
+    });
+}
+
+#[test]
+fn if_its_journal_is_slow_to_read_it_beats_meanwhile_and_stops_afterwards() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        let node = rig.mount().await;
+        let cluster = node.fs().cluster().clone();
+        let ring = cluster.superblock().journal_area(cluster.me().slot);
+        let slow_ranges =
+            vec![SlowRange { offset: ring.start, bytes: ring.end - ring.start, delay_ms: 2000 }];
+        take_back_a_commit(rig, &node, Faults { slow_ranges, ..Faults::default() }).await;
+        let beats = cluster.stats().heartbeats;
+        sleep(Duration::from_secs(1)).await;
+        assert!(cluster.stats().heartbeats > beats + 5);
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(cluster.why_stopped(), Some(Stopped::RolledBack));
         rig.kill(&node);
     });
 }
