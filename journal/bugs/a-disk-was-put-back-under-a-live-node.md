@@ -43,12 +43,13 @@ To see every case, each write would have to be followed by a heartbeat before it
 ## The last commit
 
 The window of 0.1 s mattered most when the node had committed in it: its pool and its cached blocks then run ahead of the disk. So the first sector of the last confirmed commit is now a witness too (`journal/src/last_commit.rs`).
-It costs a third read at each login, beside the others, and two stores to memory for each commit.
+It costs writes one more round trip after each login, and two stores to memory for each commit.
 
 What a snapshot has in that place may be anything, so "what does not decode proves nothing" cannot serve. The test is whether the commit's seal is off by more than 8 of its 64 bits, in two readings that agree.
 The commit is forgotten before its place is unmapped or written again. A node that was fenced and replayed finds it gone too, so the snapshot is named as the cause only if the control sector shows no fence.
 
 A first version had the login wait for that read as for the others. `a_node_that_leaves_waits_for_slow_writes` then hung: with a journal that took 40 s, the read outlasted its command's 30 s, which ended the login, whose successor read again.
-Any slow journal would also have held up the heartbeats. A login now waits 100 ms more for it at most. After that it is read beside the other commands, and still stops the node, though later.
+Any slow journal would also have held up the heartbeats. A second version waited 100 ms and then went on. Its own test showed what that is worth: the node wrote its blocks home meanwhile, and `fsck` found one with two owners.
+Now the read is an ordinary command, whose time doubles, and only plain writes and UNMAP wait for it. Heartbeats are compare-and-writes, and go on.
 
 `fs/tests/fs/snapshots.rs` has the tests. What is left is a snapshot that has the last heartbeat *and* the last commit, and lacks only data or another node's work.

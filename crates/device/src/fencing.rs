@@ -18,8 +18,8 @@ pub struct Witness {
     /// Whether a fence shows there before the key is touched. If it shows none, a key that the array has lost may be
     /// registered again.
     pub precedes_preemption: bool,
-    /// Whether it lies apart from the heartbeats, where the disk may be far slower. So that those go on, a login waits
-    /// only a moment for it, and then has it read beside the other commands.
+    /// Whether it lies apart from the heartbeats, where the disk may be far slower. It then holds up only plain writes,
+    /// so that the heartbeats, which are compare-and-writes, go on.
     pub may_be_slow: bool,
 }
 

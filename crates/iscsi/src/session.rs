@@ -78,7 +78,7 @@ pub(crate) struct Session {
     pub witnesses: RefCell<Vec<Weak<Witness>>>,
     /// Whether one of those has shown that the disk was put back to a snapshot.
     pub was_put_back: Cell<bool>,
-    /// Whether one that was too slow for a login is being read.
+    /// Whether one that may be slow is being read. Plain writes wait for that.
     pub awaits_slow_witness: Cell<bool>,
     pub marker: Marker,
     pub resets: Resets,
@@ -170,7 +170,9 @@ impl Session {
             return command.finish(Err(error));
         }
         let carriers = self.carriers.borrow();
-        let path = if command.lane == Lane::Urgent || carriers.len() < 2 {
+        let path = if self.must_wait_for_a_witness(&command.request) {
+            None
+        } else if command.lane == Lane::Urgent || carriers.len() < 2 {
             carriers.first()
         } else {
             self.turn.update(|turn| (turn + 1) % carriers.len());

@@ -11,7 +11,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_device::{Testimony, Witness};
-use allmend_env::{reached, sleep, spawn, timeout};
+use allmend_env::{reached, sleep, spawn};
 use bytes::Bytes;
 use futures::future::join_all;
 
@@ -26,8 +26,6 @@ use crate::{Error, Result, SECTOR_BYTES};
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A sector that says nothing is read this often, in case the fault is passing.
 const READINGS_MAX: usize = 4;
-/// How much longer than for the others a path waits for a witness that may be slow. No node is suspected so soon.
-const SLOW_WITNESS_PATIENCE: Duration = Duration::from_millis(100);
 
 /// Whether a path has been vetted since it last needed to be.
 #[derive(Default)]
@@ -116,12 +114,13 @@ impl Session {
     }
 
     /// Fences this session from within, if a witness tells of a fence.
-    async fn vet(self: &Rc<Self>, path: &Rc<Path>) -> Result<()> {
+    async fn vet(self: &Rc<Self>, path: &Path) -> Result<()> {
         let (slow, quick): (Vec<_>, Vec<_>) =
             self.witnesses().into_iter().partition(|it| it.upgrade().is_some_and(|it| it.may_be_slow));
-        // A reading that outlasts its command's time ends the login. One at each login would do so for ever.
-        let slow_hearing = (!slow.is_empty() && !self.awaits_slow_witness.get())
-            .then(|| spawn(self.clone().look_for_rollback(Some(path.clone()), slow.clone())));
+        // A reading that is under way is sent again after a new login, and so covers that one too.
+        if !slow.is_empty() && !self.awaits_slow_witness.replace(true) {
+            spawn(self.clone().look_for_rollback(slow));
+        }
         for testimony in join_all(quick.iter().map(|witness| self.hear(Some(path), witness))).await {
             if testimony == Ok(Testimony::RolledBack) {
                 self.standing.replace(Standing::Fenced);
@@ -140,37 +139,28 @@ impl Session {
                 break;
             }
         }
-        let Some(slow_hearing) = slow_hearing else { return Ok(()) };
-        timeout(SLOW_WITNESS_PATIENCE, slow_hearing).await.unwrap_or_else(|_| {
-            if !self.awaits_slow_witness.replace(true) {
-                let session = self.clone();
-                spawn(async move {
-                    let _ = session.clone().look_for_rollback(None, slow).await;
-                    session.awaits_slow_witness.set(false);
-                });
-            }
-            Ok(())
-        })
+        Ok(())
     }
 
-    /// Fences this session from within, if one of `witnesses` has lost a durable write.
-    async fn look_for_rollback(
-        self: Rc<Self>,
-        path: Option<Rc<Path>>,
-        witnesses: Vec<Weak<Witness>>,
-    ) -> Result<()> {
+    /// Fences this session from within if one of `witnesses` has lost a durable write, and else lets its writes go on.
+    async fn look_for_rollback(self: Rc<Self>, witnesses: Vec<Weak<Witness>>) {
         for witness in &witnesses {
-            if self.hear(path.as_deref(), witness).await? == Testimony::RolledBack {
+            if self.hear(None, witness).await == Ok(Testimony::RolledBack) {
                 // A node that has been recovered also finds its writes gone.
-                if self.shows_no_fence(path.as_deref()).await == Ok(true) {
+                if self.shows_no_fence(None).await == Ok(true) {
                     reached("the disk had taken back a write of a node that was not fenced");
                     self.was_put_back.set(true);
                 }
                 self.standing.replace(Standing::Fenced);
-                self.update();
             }
         }
-        Ok(())
+        self.awaits_slow_witness.set(false);
+        self.update();
+    }
+
+    pub fn must_wait_for_a_witness(&self, request: &Request) -> bool {
+        self.awaits_slow_witness.get()
+            && request.cdb.is_some_and(|cdb| matches!(cdb.op(), op::WRITE_16 | op::UNMAP))
     }
 }
 

@@ -2,7 +2,7 @@
 //!
 //! Such a node must write nothing more, since its caches and its pool belong to a later state of the volume. Its
 //! heartbeat shows most such snapshots, but not one that was taken since the last. So after each login the session
-//! also reads the first sector of the last commit that the disk has confirmed, before it sends anything else.
+//! also reads the first sector of the last commit that the disk has confirmed, before it writes any block.
 
 use std::cell::Cell;
 use std::ops::Range;

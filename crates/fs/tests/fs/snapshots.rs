@@ -29,12 +29,15 @@ async fn take_back_a_commit(rig: &Rig, node: &Node, faults: Faults) -> Vec<u8> {
 }
 
 #[test]
-fn a_node_writes_nothing_to_a_snapshot_that_has_its_last_heartbeat_but_not_its_last_commit() {
+fn a_node_writes_only_heartbeats_to_a_snapshot_that_has_its_last_heartbeat_but_not_its_last_commit() {
     on_volume(VOLUME_BYTES, async |rig| {
         let node = rig.mount().await;
         let snapshot = take_back_a_commit(rig, &node, Faults::default()).await;
         sleep(Duration::from_secs(5)).await;
         assert_eq!(node.fs().cluster().why_stopped(), Some(Stopped::RolledBack));
+        let cluster = node.fs().cluster().clone();
+        let heartbeat = cluster.superblock().heartbeat_offset(cluster.me().slot);
+        rig.disk.poke(heartbeat, &snapshot[heartbeat as usize..][..512]);
         assert!(rig.disk.peek(0, snapshot.len()) == snapshot, "it has written");
         rig.kill(&node);
     });
