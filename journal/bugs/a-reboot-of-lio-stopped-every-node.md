@@ -24,8 +24,11 @@ A session of that name registers the sentinel's own key and preempts it. LIO spa
 
 ## Two more ways, found in reading
 
-LIO writes its file anew at each change of a registration, and leaves out those that still sleep. So a mount wakes the sentinel *before* it registers, and a node has its own key saved again after each login.
+LIO writes its file anew at each change of a registration, and leaves out those that still sleep. So a mount wakes the sentinel *before* it registers.
 Otherwise the second reboot would lose what the first had spared.
+
+A node's own key can be lost in that way too. A first version had each node save its key again after each login. That made it worse: in seed 9 of the simulator's `--syscalls`, the first node's saving dropped the key of
+the second, which had not logged in yet, and the next restart stopped it. Now a node on LIO that finds its key gone registers again if its slot shows no fence, as one does that is short of a path.
 
 ## Test
 
@@ -34,4 +37,4 @@ Otherwise the second reboot would lose what the first had spared.
 ## What is left
 
 If the target reboots before any node of this release has mounted an older volume, nobody knows the name, and `fsck` is needed once. A node of an earlier release still stops, unless another has woken the sentinel first.
-A node that sleeps through two reboots loses its key, and stops.
+A tool, or a mount that has no slot yet, stops if it loses its key between two reboots.

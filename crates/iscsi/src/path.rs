@@ -270,7 +270,7 @@ impl Path {
     fn go_down(&self, session: &Session, unanswered: Vec<(Instant, Command)>, drain_at: Instant) {
         self.state.set(State::Down);
         self.changed_at.set(now());
-        if session.has_several_paths() {
+        if session.has_several_paths() || session.may_lose_any_registration() {
             self.question_registration(false);
         }
         let mut doubts = Doubts { drain_at, ..Doubts::default() };

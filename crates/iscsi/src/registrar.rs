@@ -510,12 +510,14 @@ impl Registrar {
     }
 
     /// Whether one controller's loss could have taken all the node's registrations. If every path had one, only a
-    /// preemption explains that none has.
+    /// preemption explains that none has, except on LIO.
     fn is_short_of_a_path(&self) -> bool {
         let had_the_key = |path: &Rc<Path>| {
             matches!(path.registration.get(), Registration::Admitted { .. } | Registration::Questioned { .. })
         };
-        !self.has_tried_to_leave && !self.session.paths.borrow().iter().all(had_the_key)
+        !self.has_tried_to_leave
+            && (self.session.may_lose_any_registration()
+                || !self.session.paths.borrow().iter().all(had_the_key))
     }
 
     /// Whether a drain can do without a reset. On LIO and FreeBSD it comes only when the lost path's writes have been waited out.

@@ -15,7 +15,7 @@ use crate::session::{Fence, Session};
 use crate::vendor::Vendor;
 use crate::wire::number;
 use crate::wire::scsi::action;
-use crate::{Error, Preempt, Result, keys, reinstate, sentinel};
+use crate::{Error, Preempt, Result, keys, reinstate};
 
 /// How long the other paths are given to be registered, once the first is.
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
@@ -33,7 +33,6 @@ impl Fencing for Initiator {
         if session.vendor.get() == Vendor::Lio {
             // It saves its registrations at each change, and would leave out a sentinel that has not been woken.
             self.is_reserved().await?;
-            allmend_env::spawn(sentinel::keep_saved(session.clone(), key));
         }
         for path in session.paths.borrow().iter() {
             if matches!(path.registration.get(), Registration::Rejected { .. }) {

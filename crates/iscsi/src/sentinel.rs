@@ -8,7 +8,6 @@
 //! and looks again. Nothing is taken anew: a reservation that the disk has not saved stays lost.
 
 use std::collections::BTreeSet;
-use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{reached, sleep, spawn, timeout};
@@ -19,7 +18,6 @@ use futures::stream::FuturesUnordered;
 use crate::aside::Aside;
 use crate::disk::Initiator;
 use crate::negotiation::UNAUTHORIZED;
-use crate::path::Path;
 use crate::session::Session;
 use crate::vendor::Vendor;
 use crate::{Result, keys, reinstate};
@@ -32,6 +30,12 @@ const WAKING_PAUSE: Duration = Duration::from_millis(500);
 const MOVE_MAX: Duration = Duration::from_secs(10);
 
 impl Session {
+    /// Whether a restart can cost even a sole path its registration. LIO saves only those that are awake, so one that
+    /// sleeps through another node's change is gone after the next restart.
+    pub fn may_lose_any_registration(&self) -> bool {
+        self.vendor.get() == Vendor::Lio
+    }
+
     /// Whether the reservation stands, or does once the sentinel has been woken. `read` sends READ RESERVATION.
     pub async fn find_reservation<E>(
         &self,
@@ -105,20 +109,4 @@ async fn move_sentinel(session: &Session, key: u64) -> Option<()> {
     keys::preempt(async |request| heir.send(request).await, key, key).await.ok()?;
     reached("the sentinel was moved");
     Some(())
-}
-
-/// Has LIO save the session's registration again after each new login. Another node's change may have been saved
-/// while this one's was still asleep, and a second restart would then lose it.
-pub(crate) async fn keep_saved(session: Rc<Session>, key: u64) {
-    let mut saved = session.logins();
-    let carrier =
-        || -> Option<Rc<Path>> { session.all_paths().into_iter().find(|path| session.is_carrier(path)) };
-    while session.until(|| session.logins() != saved && carrier().is_some()).await && !session.has_given_up()
-    {
-        saved = session.logins();
-        if let Some(path) = carrier() {
-            // It changes nothing, and is refused if the path does not have the key.
-            let _ = session.ask(&path, keys::change_key(key, key)).await;
-        }
-    }
 }

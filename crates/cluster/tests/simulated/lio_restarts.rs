@@ -38,6 +38,24 @@ fn reboots_of_the_target_cost_nobody_its_mount() {
 }
 
 #[test]
+fn nor_does_one_that_loses_the_key_of_a_node_which_has_slept_since_the_last() {
+    let reached = simulate(16, async || {
+        let farm = on_lio(3).await;
+        farm.host(0).pause();
+        farm.disk.restart();
+        // The disk saves this change without the key that is asleep.
+        let tool = farm.connect().await;
+        tool.register(1).await.and(tool.unregister().await).unwrap();
+        farm.disk.restart();
+        farm.host(0).resume();
+        sleep(ms(5000)).await;
+        farm.check_nothing_leaks().await;
+        assert_eq!((farm.members().len(), farm.replays.borrow().len()), (3, 0));
+    });
+    assert!(reached.contains_key("a node had lost its last registration"));
+}
+
+#[test]
 fn a_farm_that_lost_its_power_along_with_the_target_mounts_again_without_fsck() {
     simulate(16, async || {
         let farm = on_lio(3).await;
