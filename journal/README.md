@@ -1,9 +1,13 @@
 # Why it is the way it is
 
-One file for each decision: the problem, the options with their figures, and the wrong guesses. Each was written when the
-decision was made, so its figures are of that day's code. [docs/](../docs) says how things stand now.
+The project's history: its [decisions](#decisions), its [checks](#checks) and its [bugs](#bugs). Each file was written at the time,
+so its figures and paths are of that day's code. [docs/](../docs) says how things stand now.
 
-## Membership and recovery
+## Decisions
+
+One file for each: the problem, the options with their figures, and the wrong guesses.
+
+### Membership and recovery
 
 - [failure-detection](decisions/failure-detection.md): signs of life go over the network, and verdicts come from the disk.
 - [void-leases](decisions/void-leases.md): a silent node loses its shared locks with its lease, and keeps its mount.
@@ -20,7 +24,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [peer-connections](decisions/peer-connections.md): numbered messages, so that no connection need be refused.
 - [redo-journal](decisions/redo-journal.md): group commit, release records, and a replay in one pass.
 
-## Locks
+### Locks
 
 - [lock-keepers](decisions/lock-keepers.md): a sector for each partition says who last kept it.
 - [lock-handoff](decisions/lock-handoff.md): a grant goes down a chain of three keepers.
@@ -38,7 +42,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [advisory-locks](decisions/advisory-locks.md): each node records only its own `flock` and `fcntl` locks.
 - [long-turns](decisions/long-turns.md): no call of a user holds the event loop, or takes memory without bound.
 
-## Files and space
+### Files and space
 
 - [forged-metadata](decisions/forged-metadata.md): blocks and commits have a keyed seal in place of a checksum.
 - [one-tree](decisions/one-tree.md): one B+tree a file, with versions in its pointers.
@@ -59,10 +63,13 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [fsck-repair](decisions/fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.
 - [salvage](decisions/salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
 
-## The kernel and the disk
+### The kernel and the disk
 
 - [kernel-boundary](decisions/kernel-boundary.md): the node checks rights, each name has its own inode, and nobody looks at a caller's system call.
 - [what-fuse-forces-on-names](decisions/what-fuse-forces-on-names.md): which faults of names no server can mend, by the kernel's source.
+- [what-fuse-forces-on-bytes](decisions/what-fuse-forces-on-bytes.md): the same for bytes, sizes and waits, with three proofs that failed.
+- [where-the-kernel-does-not-ask](decisions/where-the-kernel-does-not-ask.md): each such case, and what the node does about it.
+- [single-user-mounts](decisions/single-user-mounts.md): a node that cannot see every caller serves only its own user.
 - [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
 - [mappers](decisions/mappers.md): reads of a file that is mapped for writing go to its node, so that pinned pages stay.
 - [appends-in-pieces](decisions/appends-in-pieces.md): every request writes its own bytes, and a cut append waits or ends short.
@@ -73,7 +80,7 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [who-may-log-in](decisions/who-may-log-in.md): the disk of `allmend up` asks the kernel which user is calling.
 - [disk-speed](decisions/disk-speed.md): a thread for each connection, and striped files.
 
-## Testing and measuring
+### The code, its tests and its benchmarks
 
 - [simulator](decisions/simulator.md): an executor that jumps from event to event, and can pause a process.
 - [simulation-model](decisions/simulation-model.md): record every answer, and search for an order afterwards.
@@ -81,117 +88,109 @@ decision was made, so its figures are of that day's code. [docs/](../docs) says 
 - [recovery-tests](decisions/recovery-tests.md): stopping real processes at an exact step.
 - [running-the-tests](decisions/running-the-tests.md): namespaces for each test, and the steps side by side.
 - [one-rig](decisions/one-rig.md): one crate starts real clusters, and what stays apart.
+- [layout](decisions/layout.md): the crates, their folders, and the parts of the file system.
 - [torture-checker](decisions/torture-checker.md): judging what clients saw while nodes died.
 - [tangled-histories](decisions/tangled-histories.md): deciding an order when a hundred calls failed at once.
-- [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
-- [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [fuzzing](decisions/fuzzing.md): edits to a real volume, sealed again to get past the checksums.
 - [watching](decisions/watching.md): `allmend top` visits the nodes' own ports, and takes no slot.
 - [bench-driver](decisions/bench-driver.md): a load that charges a stall fully, and does not spread it.
 - [bench-realism](decisions/bench-realism.md): ordinary users, warm caches, jobs that wait, freshness between machines, and waits counted in a row.
 - [scale](decisions/scale.md): what grew with machines, nodes, files and age.
 - [idle-cost](decisions/idle-cost.md): what an idle node wakes for, and why its disk commands stay.
+
+## Checks
+
+- [speeds](checks/speeds-up-to-4eb8f01.md): every benchmark up to `4eb8f01`, with MooseFS, CephFS and GlusterFS, and [a plot of two kills](checks/plots/kills.svg).
+- [scale](checks/scale-up-to-4eb8f01.md): 16 machines, 512 nodes, ten million files and an aged volume, and [a plot of the faults](checks/plots/scale-faults.svg).
+- [torture](checks/torture-up-to-4eb8f01.md): every long run, and each change to the checker.
+- [campaigns](checks/campaigns-up-to-4eb8f01.md): millions of the simulator's seeds, and what they found.
+- [promises taken back](checks/promises-taken-back-at-548bb41.md): where the documents once contradicted the promises.
+- The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md) and [a984afa](checks/promise-check-a984afa.md).
+- [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
+- [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
-- [bugs](bugs/README.md): every bug that a test or a review found, and why earlier tests had not.
 
 ## Bugs
 
-One file for each: how it showed, its cause, its fix or what was tried, its test, and what the fix cost. Older ones are in [bugs](bugs/README.md).
-The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md) and [a984afa](checks/promise-check-a984afa.md), found many of them.
+One file for each root cause: how it showed, the fix or what was tried, its test, and what the fix cost. The earliest are together in [one file](bugs/README.md),
+and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
-### Open
+### Open, wholly or in part
 
+[docs/known-issues.md](../docs/known-issues.md) says what is left of each.
+
+- [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
-- [The `fsync` of a directory says `EIO` for another file's lost write](bugs/a-directorys-fsync-reports-another-files-loss.md)
-- [Stores to a mapping died with their node after their lock had been given up](bugs/stores-died-after-their-lock-was-given-up.md)
+- [A disk that was put back to a snapshot under a live node was destroyed](bugs/a-disk-was-put-back-under-a-live-node.md)
+- [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bugs/a-fill-waited-for-a-size-that-waited-for-it.md)
 - [A full thin disk that cannot flush stops recovery](bugs/a-full-disk-that-cannot-flush-stops-recovery.md)
+- [A hole whose edge could not be written stopped every change of its file](bugs/a-hole-with-a-bad-edge-stops-its-file.md)
 - [A hung controller held up calls that had nothing to do with it](bugs/a-hung-controller-held-up-bystanders.md)
+- [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bugs/a-rename-between-two-links-can-be-refused.md)
-- [A store past the end of a file enters it when its node extends it](bugs/a-store-past-the-end-entered-the-file.md)
-- [A write waits for the fence of a silent reader](bugs/a-write-waits-for-a-silent-reader.md)
-- [A file handle is stale though its file exists](bugs/file-handles-do-not-last.md)
-- [getcwd on a paused node shows a moved directory's old path](bugs/getcwd-on-a-paused-node-shows-the-old-path.md)
-- [A killed job waits behind another job's call](bugs/killed-job-waits-behind-anothers-call.md)
-- [A lease is believed after a pause that the clock did not see](bugs/lease-outlives-a-hidden-pause.md)
-- [A lock on a directory excludes only its own node](bugs/locks-on-directories-stay-on-one-node.md)
-- [The parent of a moved directory can be out of reach](bugs/the-parent-of-a-moved-directory-is-out-of-reach.md)
-- [Three dead keepers hold up locks that they never held](bugs/three-dead-keepers-stall-untouched-locks.md)
-- [The write-back of an earlier store erases a file's capabilities](bugs/a-write-back-erases-later-capabilities.md)
 - [A program that another node has renamed keeps its old path in `/proc`](bugs/a-renamed-program-keeps-its-old-path.md)
-- [A stranger's refused `chown` removes a file's capabilities](bugs/a-refused-chown-removes-capabilities.md)
-- [Root of a user namespace leaves another set-group-ID bit than on tmpfs](bugs/set-group-id-differs-in-a-user-namespace.md)
-- [`torture` saw a recovery 31 s after it had ended](bugs/torture-saw-a-recovery-late.md)
-
-### Fixed in part
-
-- [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
-- [A crash took back space that had been set aside](bugs/a-crash-took-back-space-set-aside.md)
-- [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bugs/a-fill-waited-for-a-size-that-waited-for-it.md)
-- [A hole whose edge could not be written stopped every change of its file](bugs/a-hole-with-a-bad-edge-stops-its-file.md)
-- [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
 - [A repair on a full thin disk left a volume that nobody could mount](bugs/a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A ring was taken for idle, or not seen, and its read or append was lost](bugs/a-ring-was-not-seen.md)
 - [The close of a direct descriptor of io_uring confirmed nothing](bugs/a-rings-close-confirmed-nothing.md)
 - [A seek on a node that was leaving found an end at 2^62](bugs/a-seek-found-the-hidden-end.md)
 - [A job that got no processor held up a file for every node](bugs/a-starved-job-holds-up-a-file.md)
+- [A store past the end of a file enters it when its node extends it](bugs/a-store-past-the-end-entered-the-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bugs/a-thread-that-runs-late-undoes-news.md)
 - [An ordinary user's mount went by an old mode](bugs/a-users-mount-goes-by-an-old-mode.md)
 - [A walk waited for the silent owner of a directory on its way](bugs/a-walk-waits-for-a-silent-owner.md)
 - [A plain write by a busy io_uring was refused](bugs/a-write-by-a-busy-ring-is-refused.md)
+- [A write waits for the fence of a silent reader](bugs/a-write-waits-for-a-silent-reader.md)
 - [A writer woke after seconds, and raised the kernel's size unseen](bugs/a-writer-woke-and-raised-the-size-unseen.md)
+- [One unwritable sector locked the volume for good](bugs/an-unwritable-sector-locked-the-volume.md)
 - [`RWF_APPEND` overwrote another node's appends, or left a hole](bugs/append-by-flag-overwrote-appends.md)
 - [An append went by the size from before another node's truncate](bugs/append-went-by-an-old-size.md)
-- [A caller from outside the node's container is refused what its groups allow](bugs/caller-from-outside-has-no-groups.md)
-- [A user could take a dead stand-in disk's port](bugs/disk-does-not-prove-itself.md)
+- [A file handle is stale though its file exists](bugs/file-handles-do-not-last.md)
 - [Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back](bugs/fill-waits-for-a-truncate-that-waits-for-it.md)
+- [getcwd on a paused node shows a moved directory's old path](bugs/getcwd-on-a-paused-node-shows-the-old-path.md)
 - [A killed program's extension reached mappings and `splice` late](bugs/killed-extension-is-announced-late.md)
+- [A killed job waits behind another job's call](bugs/killed-job-waits-behind-anothers-call.md)
 - [A node that was killed along with its watchdog never ended](bugs/killed-node-waited-for-its-own-reply.md)
-- [A node that left uncovered its mount point to running jobs](bugs/leaving-uncovers-the-bare-directory.md)
-- [A URL with portals of two LUNs reached either, at random](bugs/two-luns-in-one-url.md)
-- [On LIO, a fenced node's write landed after the fence](bugs/lio-preempts-without-waiting.md)
+- [A lease is believed after a pause that the clock did not see](bugs/lease-outlives-a-hidden-pause.md)
+- [link said ENOENT of a file that has a name](bugs/link-misses-a-file-that-has-a-name.md)
+- [A lock on a directory excludes only its own node](bugs/locks-on-directories-stay-on-one-node.md)
 - [A file's new owner was refused a change through an old descriptor](bugs/new-owner-cannot-set-an-acl.md)
-- [One mapped file that waited for a silent node stopped the saving of all stores](bugs/one-file-stopped-the-saving-of-stores.md)
-- [A watch went deaf once the kernel had forgotten the directory above it](bugs/a-watch-went-deaf-when-its-parent-was-forgotten.md)
 - [The node's own `syncfs` made `umount` say `EBUSY`](bugs/own-syncfs-made-umount-fail.md)
 - [Pages stayed behind a busy one while their node was silent](bugs/pages-stay-behind-a-busy-one.md)
+- [A `read` straight into a shared mapping was lost](bugs/read-into-a-mapping-was-lost.md)
 - [Reads gave zeros that nobody wrote, and `SEEK_END` sizes that never were](bugs/reads-gave-zeros-past-the-end.md)
-- [A reboot of an LIO target stopped every node until `fsck`](bugs/a-reboot-of-lio-stopped-every-node.md)
-- [On an array that refuses resets, a failover or a quick remount stopped the farm for 3 minutes](bugs/refused-reset-stops-the-farm.md)
 - [A running program was kept from writers on its own node only](bugs/running-program-is-guarded-on-one-node.md)
 - [A small `writev` of many segments was not atomic](bugs/scattered-write-is-torn.md)
 - [A silent owner froze a directory that it had never seen](bugs/silent-owner-freezes-another-directory.md)
 - [A store to a file's last page turned another node's synced write into zeros](bugs/stores-zeroed-a-synced-write.md)
 - [`syncfs` returns with nothing durable](bugs/syncfs-makes-nothing-durable.md)
 - [The kernel refuses a rename for two files that never existed together](bugs/the-kernel-refuses-a-rename-by-two-lookups.md)
+- [The parent of a moved directory can be out of reach](bugs/the-parent-of-a-moved-directory-is-out-of-reach.md)
+- [The simulated kernel failed about one seed in 4,000](bugs/the-simulated-kernel-still-fails-some-seeds.md)
+- [Three dead keepers hold up locks that they never held](bugs/three-dead-keepers-stall-untouched-locks.md)
+- [`torture` saw a recovery 31 s after it had ended](bugs/torture-saw-a-recovery-late.md)
 - [A write that was on the wire lands after the fence, if the reservation goes too](bugs/write-on-the-wire-outlives-the-fence.md)
-- [link said ENOENT of a file that has a name](bugs/link-misses-a-file-that-has-a-name.md)
 
 ### Fixed
 
-- [A write at the end of a short append of many segments is dropped](bugs/an-append-after-a-short-one-is-dropped.md)
-- [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)
 - [A 32-bit program's call was taken for another, and its read or append was lost](bugs/a-32-bit-call-was-taken-for-another.md)
-- [A mount finds no room to replay where `fsck` does](bugs/a-mount-finds-no-room-to-replay.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bugs/a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bugs/a-burst-outruns-the-reserve.md)
+- [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)
 - [A check found no room to replay](bugs/a-check-found-no-room-to-replay.md)
 - [A check went by a mode without its ACL](bugs/a-check-went-by-a-mode-without-its-acl.md)
-- [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
-- [An open FIFO or directory that another node has removed shows old attributes](bugs/a-removed-fifo-shows-old-attributes.md)
-- [A call that had failed with its mount took effect afterwards](bugs/failed-call-of-a-dead-node-can-land-late.md)
-- [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bugs/one-path-had-two-inodes.md)
-- [A late lookup moved a directory back to its old name](bugs/a-late-lookup-moved-a-directory-back.md)
 - [A `chown` gave up telling another node while the disk stalled](bugs/a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bugs/a-closed-ring-hid-an-append.md)
 - [A mounted copy of the disk joined the original's nodes](bugs/a-copy-of-the-disk-joined-the-original.md)
+- [An overlay's copy-up dropped `trusted.*` attributes](bugs/a-copy-up-dropped-trusted-attributes.md)
+- [A crash took back space that had been set aside](bugs/a-crash-took-back-space-set-aside.md)
 - [A crash undid a hole under a later write](bugs/a-crash-undid-a-hole-under-a-later-write.md)
 - [Deleting from an idle node did not end `ENOSPC` on a full thin disk](bugs/a-deleter-never-knew-that-the-disk-was-full.md)
 - [A directory that was entered during its move kept its old place for good](bugs/a-directory-entered-during-its-move-kept-its-old-place.md)
 - [The rename of a directory waited for nodes that had never touched it](bugs/a-directory-rename-waits-for-every-node.md)
 - [A directory was found under its old name after the rename had returned](bugs/a-directory-was-found-under-its-old-name.md)
-- [A disk that was put back to a snapshot under a live node was destroyed](bugs/a-disk-was-put-back-under-a-live-node.md)
+- [The `fsync` of a directory says `EIO` for another file's lost write](bugs/a-directorys-fsync-reports-another-files-loss.md)
 - [A node that waited for a held write of its own recovered nobody](bugs/a-draining-guardian-recovered-nobody.md)
 - [A fence missed a write that its victim was draining](bugs/a-fence-missed-a-write-that-its-victim-was-draining.md)
 - [A node that knew of its fence did not stop until it had the disk back](bugs/a-fenced-node-waited-for-the-disk-to-stop.md)
@@ -208,8 +207,8 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [Other nodes never heard of an extension whose call was killed](bugs/a-killed-extension-was-never-announced.md)
 - [A killed job waited behind its node's own walk](bugs/a-killed-job-waited-behind-its-nodes-walk.md)
 - [After a killed rename of a directory, calls on its new name said ESTALE](bugs/a-killed-rename-made-lookups-say-estale.md)
+- [A late lookup moved a directory back to its old name](bugs/a-late-lookup-moved-a-directory-back.md)
 - [A lookup that was answered late left a directory in the wrong place](bugs/a-late-lookup-undid-a-move.md)
-- [An exchange of two directories returned before both had their paths on another node](bugs/an-exchange-returned-before-a-path-was-back.md)
 - [A `mkfs` that was late destroyed a mounted volume](bugs/a-late-mkfs-destroyed-a-mounted-volume.md)
 - [A late notification gave a file that had been cut its old size again](bugs/a-late-notification-raised-a-size-again.md)
 - [Writes that had returned were lost when a thin disk filled](bugs/a-leave-fails-on-a-full-thin-disk.md)
@@ -220,6 +219,7 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A lookup overtook a file's new owner on his way into the kernel](bugs/a-lookup-overtook-a-new-owner.md)
 - [`tar --sparse` archived zeros for a file that had just been filled through a mapping](bugs/a-mapped-file-passed-for-one-hole.md)
 - [A `flock` that only a mapping kept outlived its job](bugs/a-mappings-flock-outlived-its-job.md)
+- [A mount finds no room to replay where `fsck` does](bugs/a-mount-finds-no-room-to-replay.md)
 - [In a directory that another node had moved, `..` and getcwd led to the old place](bugs/a-moved-working-directory-kept-its-old-place.md)
 - [A new guardian waited all over again for a node whose fence had begun](bugs/a-new-guardian-waited-all-over-again.md)
 - [A new volume shut out earlier releases](bugs/a-new-volume-shut-out-earlier-releases.md)
@@ -230,11 +230,14 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A read showed a write without the store that had come before it](bugs/a-read-showed-a-write-without-an-earlier-store.md)
 - [A reader kept the old end of a file that had been shortened](bugs/a-reader-kept-the-old-end.md)
 - [A reader's mappings filled its node's memory](bugs/a-readers-mappings-filled-the-node.md)
+- [A reboot of an LIO target stopped every node until `fsck`](bugs/a-reboot-of-lio-stopped-every-node.md)
+- [A stranger's refused `chown` removes a file's capabilities](bugs/a-refused-chown-removes-capabilities.md)
 - [A refused `fallocate` of a small file did not count as finding the disk full](bugs/a-refused-fallocate-did-not-count-as-a-full-disk.md)
 - [A rename that was refused twice left its thread a directory without a path](bugs/a-refused-rename-left-its-thread-a-private-inode.md)
 - [A refused reset kept a node off a controller that had come back](bugs/a-refused-reset-kept-a-node-off-a-controller.md)
 - [A write that a full thin disk refused had overwritten old bytes](bugs/a-refused-write-had-overwritten-bytes.md)
 - [A remount found its port taken](bugs/a-remount-found-its-port-taken.md)
+- [An open FIFO or directory that another node has removed shows old attributes](bugs/a-removed-fifo-shows-old-attributes.md)
 - [An open directory that had been removed said `ESTALE`](bugs/a-removed-open-directory-said-estale.md)
 - [Renaming a directory to its own name said `ESTALE`](bugs/a-rename-to-its-own-name-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bugs/a-rename-was-sent-back-for-an-earlier-calls-file.md)
@@ -262,23 +265,27 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A test stopped the owner of the root directory, and waited for it](bugs/a-test-stopped-the-owner-of-the-root.md)
 - [A test waited for a node whose mount another namespace held](bugs/a-test-waited-for-a-mount-that-a-stranger-held.md)
 - [A truncate left a capability that another node had set](bugs/a-truncate-left-a-capability.md)
+- [A watch went deaf once the kernel had forgotten the directory above it](bugs/a-watch-went-deaf-when-its-parent-was-forgotten.md)
+- [The write-back of an earlier store erases a file's capabilities](bugs/a-write-back-erases-later-capabilities.md)
 - [The write-back of an earlier store undid `utimes`](bugs/a-write-back-undid-utimes.md)
 - [A write to a program was not durable for as long as another node was silent](bugs/a-write-to-a-program-waited-for-a-silent-node.md)
 - [A write was taken for the rest of a short one, and dropped](bugs/a-write-was-taken-for-the-rest-of-a-short-one.md)
 - [A request for an advisory lock waited for a dead node whose fence could not be recorded](bugs/advisory-lock-waits-for-an-unrecoverable-node.md)
+- [A write at the end of a short append of many segments is dropped](bugs/an-append-after-a-short-one-is-dropped.md)
 - [An append's buffer kept a node from leaving](bugs/an-appends-buffer-kept-a-node-from-leaving.md)
 - [The benchmark's audit read a file that another machine was still writing](bugs/an-audit-read-a-file-that-was-being-written.md)
 - [A program that had ended gave `ETXTBSY` to a writer who used another of its names](bugs/an-ended-program-said-etxtbsy.md)
 - [A read that had long ended was made again, over synced stores](bugs/an-ended-read-was-made-again.md)
+- [An exchange of two directories returned before both had their paths on another node](bugs/an-exchange-returned-before-a-path-was-back.md)
 - [An interrupted growth hid the only copy of the superblock](bugs/an-interrupted-growth-hid-the-only-copy.md)
 - [A sticky bit that another node had cleared still refused `fsetxattr`](bugs/an-old-sticky-bit-refused-an-attribute.md)
 - [An open file was judged by its old mode, in a stall](bugs/an-open-file-was-judged-by-its-old-mode.md)
 - [An outage made a passing read error count as a lasting one](bugs/an-outage-made-a-read-error-last.md)
 - [An unfinished hole could keep its blocks for good](bugs/an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bugs/an-unreadable-ring-hid-the-others.md)
-- [One unwritable sector locked the volume for good](bugs/an-unwritable-sector-locked-the-volume.md)
 - [In a rolling upgrade, a `chown` or an `open` waited for an older node for ever](bugs/an-upgraded-node-asked-an-older-one-for-ever.md)
 - [Asynchronous direct writes made a node hold gigabytes](bugs/async-writes-fill-a-nodes-memory.md)
+- [A caller from outside the node's container is refused what its groups allow](bugs/caller-from-outside-has-no-groups.md)
 - [Calls waited for a silent node that had owned the directory long ago](bugs/calls-wait-for-a-former-owner.md)
 - [Calls went by the dentry of a directory that another node had removed](bugs/calls-went-by-a-removed-directorys-dentry.md)
 - [A change waited for a dead owner that could not be recovered](bugs/change-waits-for-an-unrecoverable-owner.md)
@@ -288,12 +295,15 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [open(O_CREAT) said ENOENT in a directory that exists](bugs/create-said-enoent.md)
 - [Ctrl-C of `allmend up` left a node that was mounted by hand without its disk](bugs/ctrl-c-left-a-node-without-its-disk.md)
 - [A cut between two other nodes held up `unlink` in a node's own directory](bugs/cut-between-others-holds-up-own-files.md)
+- [A user could take a dead stand-in disk's port](bugs/disk-does-not-prove-itself.md)
 - [A failed asynchronous write cut off another node's appends](bugs/failed-aio-truncated-appends.md)
+- [A call that had failed with its mount took effect afterwards](bugs/failed-call-of-a-dead-node-can-land-late.md)
 - [A fenced node overwrote synced data when the array gave it its key back](bugs/fenced-node-writes-with-its-old-key.md)
 - [A `flock` outlived its last close](bugs/flock-outlived-its-close.md)
 - [`fsck` took a snapshot for mounted](bugs/fsck-took-a-snapshot-for-mounted.md)
 - [After a blackout with a full table of registrations, nothing could mount](bugs/full-table-of-registrations-locks-everybody-out.md)
 - [A garbled read made a sound volume count as damaged](bugs/garbled-read-counts-as-damage.md)
+- [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
 - [`allmend grow` fenced nodes that had been given longer](bugs/grow-fenced-paused-nodes.md)
 - [An interrupted repair did not say what it had removed](bugs/interrupted-repair-hides-loss.md)
 - [Space set aside past a file's size could not always be written](bugs/keep-size-space-says-enospc.md)
@@ -307,6 +317,8 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [Files that are opened just as they lose their names stop all deleting on a node](bugs/late-opens-stop-deleting.md)
 - [A node does not leave while a job follows a log by `sendfile`](bugs/leaving-hangs-beside-a-followed-log.md)
 - [A node that left lost stores to mappings, and exited with 0](bugs/leaving-lost-stores.md)
+- [A node that left uncovered its mount point to running jobs](bugs/leaving-uncovers-the-bare-directory.md)
+- [On LIO, a fenced node's write landed after the fence](bugs/lio-preempts-without-waiting.md)
 - [A wait for `flock` or `fcntl` starved](bugs/lock-waiter-starves.md)
 - [A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended](bugs/long-append-by-flag-overwrote-itself.md)
 - [After a repair that lost a commit, a file showed another's bytes](bugs/lost-commit-shows-another-files-bytes.md)
@@ -319,6 +331,8 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [`nosuid` was ignored beside `allow-suid`](bugs/nosuid-was-ignored-beside-allow-suid.md)
 - [`sendfile` finds a file's old end after its node has left](bugs/old-end-shows-after-a-leave.md)
 - [One bad group header or ledger head failed all new data, or hung a node](bugs/one-bad-group-header-fails-or-hangs-a-node.md)
+- [One mapped file that waited for a silent node stopped the saving of all stores](bugs/one-file-stopped-the-saving-of-stores.md)
+- [One path on one node had two inodes, so a semaphore never woke and a watch went deaf](bugs/one-path-had-two-inodes.md)
 - [In a failover, one node's reset led to a storm of them](bugs/one-reset-led-to-a-storm-of-them.md)
 - [One slow write stopped the refilling of a node's pool](bugs/one-slow-write-stops-the-refilling-of-a-pool.md)
 - [One `truncate` cut a file, and then the file that replaced it](bugs/one-truncate-cut-two-files.md)
@@ -330,8 +344,8 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [Punches in two mapped files stopped both for 10 s](bugs/punches-in-two-mapped-files-stopped-both.md)
 - [Before Linux 6.16, a queued page overwrote another node's write](bugs/queued-page-overwrote-a-write.md)
 - [A second of read errors on the table of bad sectors stopped every node](bugs/read-error-on-bad-sector-table-stops-all.md)
-- [A `read` straight into a shared mapping was lost](bugs/read-into-a-mapping-was-lost.md)
 - [Calls that are refused do harm](bugs/refused-calls-do-harm.md)
+- [On an array that refuses resets, a failover or a quick remount stopped the farm for 3 minutes](bugs/refused-reset-stops-the-farm.md)
 - [Removals and renames of directories said ESTALE or EBUSY](bugs/removals-and-renames-said-estale-or-ebusy.md)
 - [A removed directory says ESTALE to a caller outside the node's container](bugs/removed-directory-is-stale-outside-the-container.md)
 - [An unlinked FIFO, an O_PATH descriptor and a removed directory said ESTALE](bugs/removed-files-that-were-in-use-said-estale.md)
@@ -347,6 +361,7 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A second repair threw away a journal that it merely could not read](bugs/second-repair-discards-an-unreadable-journal.md)
 - [A second SIGTERM left the bare directory](bugs/second-sigterm-left-the-bare-directory.md)
 - [`sendfile` starved on a file to which other nodes kept appending](bugs/sendfile-starves-beside-appenders.md)
+- [Root of a user namespace leaves another set-group-ID bit than on tmpfs](bugs/set-group-id-differs-in-a-user-namespace.md)
 - [The first `scripts/test` on a machine removed `qemu-img`](bugs/setup-removes-qemu-img.md)
 - [One `setxattr` made a node panic](bugs/setxattr-panics-a-node.md)
 - [A file's size stayed short after the node that extended it had died](bugs/size-stayed-short-after-a-death.md)
@@ -356,18 +371,19 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [A repair put other users' files into a `lost+found` that a user had made](bugs/squatted-lost-found.md)
 - [stat showed mode 0 and owner root](bugs/stat-showed-mode-0.md)
 - [The nodes that tests had stopped all died at one instant](bugs/stopped-test-nodes-died-together.md)
+- [Stores to a mapping died with their node after their lock had been given up](bugs/stores-died-after-their-lock-was-given-up.md)
 - [Stores that found the volume full were lost quietly](bugs/stores-on-a-full-volume-were-lost-quietly.md)
 - [Stores to a mapping were not durable within a second](bugs/stores-were-not-durable-within-a-second.md)
 - [A disk that stalled for 2.2 s in every 4 prevented all recovery](bugs/stuttering-disk-prevents-recovery.md)
 - [Moves of directories starved when all nodes tangled the same few](bugs/tangled-moves-starve.md)
 - [The load driver's tests ended before their scenes had begun](bugs/the-load-drivers-tests-ran-out-of-time.md)
 - [The simulator's search for an order gives up on a history that seems right](bugs/the-search-gives-up-on-a-right-history.md)
-- [The simulated kernel failed about one seed in 4,000](bugs/the-simulated-kernel-still-fails-some-seeds.md)
 - [The simulator blamed a fenced node for `EIO`](bugs/the-simulator-blamed-a-fenced-node-for-eio.md)
 - [The simulator logged in while both controllers were away](bugs/the-simulator-logged-in-during-a-failover.md)
 - [`mkfs --force` wiped a mounted volume, and `fsck` fenced its nodes](bugs/tools-take-a-mounted-volume.md)
 - [A short torture failed by chance, with nothing broken](bugs/torture-ended-before-its-checks-had-run.md)
 - [Torture took the walk of a deep path as one step](bugs/torture-took-a-walk-as-one-step.md)
+- [A URL with portals of two LUNs reached either, at random](bugs/two-luns-in-one-url.md)
 - [A journal that could not be replayed held calls for ever](bugs/unreadable-journal-holds-calls-for-ever.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bugs/unreadable-sector-stops-mounts-and-repair.md)
 - [No node could mount while the disk could not read sector 0](bugs/unreadable-superblock-stops-mounts.md)
@@ -375,5 +391,6 @@ The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf
 - [`up` formatted a damaged volume](bugs/up-formatted-a-damaged-volume.md)
 - [`up` hid that it killed nodes](bugs/up-hid-that-it-killed-nodes.md)
 - [`up` ends with status 0 though a node has died while leaving](bugs/up-hides-a-node-that-fails-while-leaving.md)
+- [Waits for a caller's rights gave up, and answered](bugs/waits-for-rights-gave-up-and-answered.md)
 - [A mapped file stood still for 10 to 45 s while two nodes truncated it](bugs/write-back-was-taken-for-its-senders-next-call.md)
 - [One node with a wrong MTU got every healthy node fenced](bugs/wrong-mtu-gets-healthy-nodes-fenced.md)

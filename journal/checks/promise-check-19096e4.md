@@ -86,7 +86,7 @@ A store that loses its page in that same race would still be blamed for its `EFA
 **B1** 400,639; **B2** 664,432; **B3** 936,790; **B4** 162; **B5** 267,741; **B6** 817; **B8** 112; **B11** 2,269; **B12** 15,274; **B13** 5,644; **C1** 97,672; **C2** 905,095; **C5** 200,513; **C6** 3,258; **C7** 331,867; **C8** 897,578; **C12** 777; **C14** 6,655; **C15** 125,746; **D1** 83,938; **D2** 205,832; **D3** 24,383; **D4** 2; **D5** 327,125; **D6** 236,613; **D7** 228,212; **D8** 4; **D9** 5; **D10** 65,805; **A1** 239,006; **A2** 951,856; **A3** 1,371; **A4** 54; **A5** 108; **F4** 1,620; **F6** 1,452; **F8** 923,702; **F9** 294,561; **F10** 2; **F11** 4; **F12** 2; **P1** 54; **P2** 51; **P3** 56; **P4** 208; **P5** 84; **P6** 4,197; **P7** 2; **P8** 2; **P9** 4; **P10** 2; **P11** 38,735; **P12** 41,285; **P13** 8; **N1** 897,578; **N2** 33,569; **N5** 7; **N7** 12; **N8** 15,066; **N10** 6; **S1** 19,062; **S2** 18,327; **S3** 1,365; **S4** 5; **S5** 2; **S6** 2; **X1** 74; **X2** 7; **X4** 7; **X5** 9; **X6** 2; **X7** 36; **X8** 5; **X9** 7; **X10** 12; **K1** 26; **K2** 1; **K3** 1,189; **K4** 1,192; **K5** 7; **K6** 13; **O1** 13; **O2** 2; **O3** 13; **O4** 2; **O6** 5; **O7** 41; **T1** 52; **T2** 52; **T3** 26; **T4** 2.
 
 That is only as far as the checker reaches, and a count of one or two is a spot check. D8, D9, F10, S6, X5, X8, X10, O2, O4, O6, T2 and T4 were tried only in part, [as before](promise-check-e2fdc14.md#held-with-the-number-of-observations).
-The README's [known issues](../../README.md#known-issues) break at least these of them, in ways that the checker does not try, or too rarely for it. **They are bugs all the same.**
+The [known issues](../../docs/known-issues.md) break at least these of them, in ways that the checker does not try, or too rarely for it. **They are bugs all the same.**
 
 | Promises | By |
 |---|---|

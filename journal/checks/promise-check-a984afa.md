@@ -101,7 +101,7 @@ The observations and violations are the checker's.
 **B2** 767,446; **B3** 1,430,500; **B4** 135; **B5** 337,771; **B7** 7,658,618; **B8** 69; **B11** 1,594; **B12** 28,183; **B13** 11,578; **C1** 160,995; **C2** 1,370,930; **C6** 5,554; **C8** 1,193,293; **C12** 1,320; **C14** 11,869; **C15** 181,300; **D1** 104,754; **D2** 282,577; **D4** 3; **D5** 398,869; **D6** 304,925; **D7** 181,159; **D8** 8; **D9** 8; **D10** 50,719; **A1** 191,940; **A2** 1,435,394; **A3** 381; **A4** 45; **A5** 90; **F4** 1,184; **F6** 1,028; **F9** 362,746; **F10** 3; **F11** 5; **F12** 2; **P1** 58; **P2** 47; **P3** 46; **P4** 218; **P5** 56; **P6** 1,169; **P7** 3; **P8** 2; **P9** 8; **P10** 2; **P11** 114,250; **P12** 112,013; **P13** 8; **N2** 49,456; **N5** 7; **N7** 13; **N8** 4,894; **N10** 6; **S1** 14,125; **S2** 14,318; **S3** 2,928; **S4** 6; **S5** 2; **S6** 2; **X1** 82; **X2** 7; **X4** 7; **X5** 10; **X6** 3; **X7** 40; **X8** 6; **X9** 7; **X10** 12; **K1** 30; **K2** 1; **K3** 1,193; **K4** 1,193; **K5** 11; **K6** 15; **O1** 15; **O2** 3; **O3** 15; **O4** 3; **O6** 5; **O7** 45; **T1** 56; **T2** 56; **T3** 28; **T4** 3.
 
 That is only as far as the checker reaches, and a count of one or two is a spot check. D8, D9, F10, S6, X5, X8, X10, O2, O4, O6, T2 and T4 were tried only in part, [as before](promise-check-e2fdc14.md#held-with-the-number-of-observations).
-The README's [known issues](../../README.md#known-issues) break at least these of them, in ways that were not tried here. **They are bugs all the same.**
+The [known issues](../../docs/known-issues.md) break at least these of them, in ways that were not tried here. **They are bugs all the same.**
 
 | Promises | By |
 |---|---|

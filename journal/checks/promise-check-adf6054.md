@@ -45,7 +45,7 @@ It is in this commit, and `5883f5a` fixes it: its reproducer then passes, and no
 **B1** 89,931; **B2** 231,695; **B3** 159,845; **B4** 57; **B5** 109,245; **B8** 27; **B12** 14,962; **B13** 11,239; **C1** 16,518; **C2** 179,492; **C3** 51,944; **C6** 2,804; **C7** 46,415; **C8** 288,341; **C10** 190,840; **C11** 300,297; **C12** 594; **C14** 1,859; **C15** 45,852; **D1** 34,758; **D2** 78,614; **D3** 4,685; **D5** 103,486; **D6** 86,944; **D7** 83,424; **D10** 6,357; **A1** 86,930; **A2** 159,845; **A4** 19; **A5** 38; **F4** 455; **F6** 434; **F8** 318,263; **F9** 123,077; **F11** 7; **F12** 3; **P1** 17; **P2** 19; **P3** 24; **P4** 53; **P5** 19; **P8** 1; **P11** 46,644; **P12** 52,359; **P13** 12; **N1** 288,341; **N2** 10,412; **N3** 8,332; **N6** 7,777; **S1** 3,099; **S2** 2,639; **S3** 1,259; **X3** 84,680; **K1** 40; **K2** 1; **K3** 1; **K6** 20; **O1** 20; **O3** 20.
 
 That is only as far as the checker reaches. B12, P11 and P12 count the ordinary calls of their scenes, among which were 44 deaths, two at a time, on a full volume, 11 replaced sectors and 24 corrupt inodes. B13 is of two replays of 236 MiB that took 22 s each.
-The README's [known issues](../../README.md#known-issues) break at least these in ways that it does not try, or too rarely for it:
+The [known issues](../../docs/known-issues.md) break at least these in ways that it does not try, or too rarely for it:
 
 | Promises | By |
 |---|---|

@@ -80,7 +80,7 @@ They were written for this check, and are not in `tests/promises`. None has been
 **B1** 176,240; **B2** 338,798; **B3** 469,647; **B4** 87; **B5** 136,913; **B6** 277; **B7** 2,826,760; **B8** 33; **B11** 823; **B12** 26,313; **B13** 11,525; **C1** 40,317; **C2** 429,827; **C5** 109,877; **C6** 5,629; **C7** 171,140; **C8** 463,792; **C9** 579,250; **C12** 1,185; **C14** 4,240; **C15** 68,081; **D1** 42,132; **D2** 108,755; **D3** 7,261; **D4** 3; **D5** 188,912; **D6** 115,593; **D7** 109,824; **D8** 6; **D9** 6; **D10** 13,329; **A1** 113,587; **A2** 469,661; **A4** 29; **A5** 58; **F4** 612; **F6** 546; **F8** 514,121; **F9** 136,746; **F10** 3; **F11** 5; **F12** 2; **P1** 20; **P2** 20; **P3** 20; **P4** 73; **P5** 15; **P7** 3; **P8** 2; **P9** 8; **P10** 3; **P11** 78,022; **P12** 69,232; **P13** 8; **N1** 463,792; **N2** 17,725; **N3** 12,083; **N5** 7; **N7** 7; **N8** 14; **N9** 7; **N10** 9; **S1** 15,443; **S2** 15,635; **S3** 2,337; **S5** 2; **S6** 2; **X2** 7; **X4** 7; **X6** 3; **X9** 7; **K1** 28; **K2** 1; **K3** 1; **K6** 14; **O1** 14; **O2** 3; **O3** 14; **O4** 3; **T4** 3.
 
 That is only as far as the checker reaches, and a count of one or two is a spot check. D8, D9, F10, N7, N9, S6, O2, O4 and T4 were tried only in part, [as before](promise-check-d7d919c.md).
-The README's [known issues](../../README.md#known-issues) break at least these of them, in ways that the checker does not try, or too rarely for it. **They are bugs all the same.**
+The [known issues](../../docs/known-issues.md) break at least these of them, in ways that the checker does not try, or too rarely for it. **They are bugs all the same.**
 
 | Promises | By |
 |---|---|

@@ -68,7 +68,7 @@ That is only as far as the checker reaches, and a count of one or two is a spot 
 | N7, N9 | Not the limit on ranges; only `O_TMPFILE` and the times of a read. |
 | S6, O2, O4, T4 | No crash in a growth; only `status`; no second `SIGTERM`; only malformed logins. |
 
-The README's [known issues](../../README.md#known-issues) break at least these in ways that it does not try, or too rarely for it:
+The [known issues](../../docs/known-issues.md) break at least these in ways that it does not try, or too rarely for it:
 
 | Promises | By |
 |---|---|

@@ -85,7 +85,7 @@ Rows 12 and 13 are in none of the counts below. All of row 12 were on a node tha
 
 That is only as far as the checker reaches, and a count of one or two is a spot check. D8, D9, F10, S6, O2, O4 and T4 were tried only in part, [as before](promise-check-d7d919c.md).
 So were X5 (not a user's mount), X8 (only the limit on locks), X10 (only `fsck`, on flipped bits), O6 (no node without a common protocol) and T2.
-The README's [known issues](../../README.md#known-issues) break at least these of them, in ways that the checker does not try, or too rarely for it. **They are bugs all the same.**
+The [known issues](../../docs/known-issues.md) break at least these of them, in ways that the checker does not try, or too rarely for it. **They are bugs all the same.**
 
 | Promises | By |
 |---|---|

@@ -60,7 +60,7 @@ pub struct Options {
     pub corners: bool,
     /// Add clients that race at the kernel's edge: mappings beside writes, io_uring, claims by rename, saves
     /// under a reader, and users who fight over a file
-    // It found zeros in the middle of a read, in 3 of 2,752 scripts on `31a40de` (`docs/reliability.md`). Off, to
+    // It found zeros in the middle of a read, in 3 of 2,752 scripts on `31a40de` (`journal/checks/`). Off, to
     // keep a plain run light. Turn it on after a change of `crates/fuse`, and before a release. See
     // `journal/checks/outside-judges.md`.
     #[arg(long)]

@@ -1,4 +1,4 @@
-//! Promises that are still broken. Each test is expected to fail, and its bug is among the README's known issues.
+//! Promises that are still broken. Each test is expected to fail, and its bug is in `docs/known-issues.md`.
 
 use std::time::Duration;
 

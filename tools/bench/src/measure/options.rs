@@ -102,7 +102,7 @@ pub struct Options {
     )]
     pub(crate) mount_args: String,
     /// Add this much to every disk command and peer message.
-    // It shows how many round trips a load waits for; `docs/performance.md` has figures at 1 ms. Off, since it only
+    // It shows how many round trips a load waits for; `journal/checks/` has figures at 1 ms. Off, since it only
     // slows the cluster. Turn it on to predict a real network. See `journal/decisions/hot-directories.md`.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, help_heading = "The cluster")]
     pub(crate) latency: Option<Duration>,
@@ -113,7 +113,7 @@ pub struct Options {
     pub(crate) fill: Option<u64>,
 
     /// What to do to some nodes, again and again.
-    // It gains the waits that a death costs: up to 0.73 s in the README's plot. Off, since they would hide the
+    // It gains the waits that a death costs: about 0.7 s after a kill. Off, since they would hide the
     // steady rate. Turn it on after a change of recovery. See `journal/decisions/bench-driver.md`.
     #[arg(long, help_heading = "Faults")]
     pub(crate) fault: Option<Fault>,
