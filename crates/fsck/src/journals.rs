@@ -22,7 +22,7 @@ use allmend_journal::{Error as JournalError, discard, replay, replay_offline, sc
 use futures::future::try_join_all;
 
 use crate::volume::Volume;
-use crate::{Findings, Options, Problem, Report, Result, Subject, salvage};
+use crate::{Error, Findings, Options, Problem, Report, Result, Subject, repair, salvage};
 
 /// Why the journal of each slot could not be emptied.
 type Failures = BTreeMap<Slot, JournalError>;
@@ -59,7 +59,16 @@ pub(crate) async fn empty_all(
             let may_hold_commits =
                 |slot: &Slot| !(failures[slot] == JournalError::DamagedHead(*slot) && was_free(*slot));
             let slots = Vec::from_iter(failures.keys().copied().filter(may_hold_commits));
-            salvage::write_what_is_safe(&volume.afresh(), &slots, options, &mut report.found).await?;
+            let mut save = async || {
+                salvage::write_what_is_safe(&volume.afresh(), &slots, options, &mut report.found).await
+            };
+            match save().await {
+                Err(Error::Disk(DiskError::NoSpace)) => {
+                    repair::take_from_journals(volume).await?;
+                    save().await?;
+                }
+                saved => saved?,
+            }
             volume.unreadable.check()?;
             for slot in failures.into_keys() {
                 discard(disk, superblock, slot).await?;

@@ -36,7 +36,7 @@ use allmend_device::Disk;
 use allmend_format::{BlockAddr, SuperblockError};
 pub use finding::{Finding, Findings, Problem, Subject};
 pub use inspect::{Target, inspect};
-use repair::Ending;
+use repair::{Ending, Hazard};
 pub use report::{Report, Usage};
 use survey::Survey;
 pub use unreadable::Sectors;
@@ -91,6 +91,11 @@ pub enum Error {
          so delete some files or enlarge the storage, and run this again"
     )]
     NoStorage,
+    #[error(
+        "the storage behind the thin disk has no room to separate the files that share blocks, and a mount could \
+         damage them further; enlarge the storage, and run this again"
+    )]
+    NoStorageToSeparate,
     #[error("{0}")]
     NotFound(String),
     #[error("cannot write the output: {0}")]
@@ -152,7 +157,7 @@ impl Options {
 /// It fails if a node has the volume mounted, and no node can mount it meanwhile.
 pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     let unreadable = Rc::new(Unreadable::new(options.lost_sectors.clone()));
-    let superblock::Found { superblock, spoilt, doubtful } =
+    let superblock::Found { superblock, spoilt, doubtful, was_marked } =
         superblock::find(disk, options.old_disk_bytes, &unreadable).await?;
     // A feature that is unknown here may own blocks, which would be reported as leaks and then freed.
     superblock.features.check_writable()?;
@@ -186,6 +191,7 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
             }
         }
         moving::check_keepers(&mut volume, &options, &mut report.found).await?;
+        let before_losses = report.found.counts.clone();
         if !bad_sectors::check_table(&mut volume, &options, &mut report).await? {
             return Ok(());
         }
@@ -199,7 +205,12 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
         if options.repair {
             repair::restore_torn(&volume, is_marked).await?;
         }
-        walk(&volume, &options, &mut report).await
+        // What has been mended before the table of bad sectors holds nothing of the files.
+        let has_lost = was_marked
+            || report.found.counts.contains_key(&Problem::UnfinishedRepair)
+            || report.found.counts != before_losses;
+        let hazard = if has_lost { Hazard::LostChanges } else { Hazard::None };
+        walk(&volume, &options, hazard, &mut report).await
     }
     .await;
     let released = exclusive.release().await;
@@ -209,9 +220,7 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
 }
 
 /// Surveys the files, repairs them if asked to, and fills in `report`.
-async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result<()> {
-    // What else was found before the walk may have been mended in a way that only a round makes safe, as by a salvage.
-    let is_mountable = report.found.counts.keys().all(|problem| *problem == Problem::Superblock);
+async fn walk(volume: &Volume, options: &Options, hazard: Hazard, report: &mut Report) -> Result<()> {
     let mut survey = Survey::take(volume, options).await?;
     report.found.absorb(paths::findings_with_paths(volume, &survey).await?);
     if options.repair {
@@ -219,7 +228,7 @@ async fn walk(volume: &Volume, options: &Options, report: &mut Report) -> Result
     }
     if options.repair && !report.found.is_empty() {
         mark::before_changing(volume, options, &mut report.found).await?;
-        survey = match repair::run(volume, survey, options, is_mountable).await? {
+        survey = match repair::run(volume, survey, options, hazard).await? {
             Ending::Finished(survey) => *survey,
             Ending::NoStorage => return mark::clear(volume).await.and(Err(Error::NoStorage)),
         };

@@ -16,6 +16,8 @@ pub(crate) struct Found {
     /// The first block is not even a damaged superblock, so the disk may since have been put to
     /// another use. Nothing is written to such a disk unless a repair was asked for.
     pub doubtful: bool,
+    /// An earlier repair is unfinished.
+    pub was_marked: bool,
 }
 
 pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>, unreadable: &Unreadable) -> Result<Found> {
@@ -25,12 +27,12 @@ pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>, unreadable: &
         Ok((superblock, _)) if superblock.blocks > blocks => {
             Err(Error::Shrunk { needed: superblock.blocks, blocks })
         }
-        Ok((superblock, _)) => {
+        Ok((superblock, was_marked)) => {
             let copy = read(disk, unreadable, superblock.copy_addr().offset()).await?;
             // A growth that was cut short may have got as far as the copy.
             let spoilt =
                 (!copy.is_ok_and(|(copy, _)| superblock.leads_to(&copy))).then_some(superblock.copy_addr());
-            Ok(Found { superblock, spoilt, doubtful: false })
+            Ok(Found { superblock, spoilt, doubtful: false, was_marked })
         }
         Err(error @ (SuperblockError::Obsolete(_) | SuperblockError::Incompatible(_))) => Err(error.into()),
         Err(error) => match read(disk, unreadable, BlockAddr(end.saturating_sub(1)).offset()).await? {
@@ -42,7 +44,7 @@ pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>, unreadable: &
                     return Err(Error::OutdatedCopy);
                 }
                 let doubtful = error != SuperblockError::Damaged;
-                Ok(Found { superblock, spoilt: Some(BlockAddr(0)), doubtful })
+                Ok(Found { superblock, spoilt: Some(BlockAddr(0)), doubtful, was_marked: false })
             }
             _ if error == SuperblockError::Damaged => Err(Error::NoSuperblock),
             _ => Err(error.into()),

@@ -176,6 +176,11 @@ impl SimDisk {
         self.0.store.set_backing_bytes(bytes);
     }
 
+    /// Has the next overwrite of each page in `range` need storage, as on an array that has just taken a snapshot.
+    pub fn share_with_snapshot(&self, range: std::ops::Range<u64>) {
+        self.0.store.share_with_snapshot(range);
+    }
+
     /// How much storage lies behind it: what was written, and not unmapped since.
     pub fn mapped_bytes(&self) -> u64 {
         self.0.store.mapped_bytes()

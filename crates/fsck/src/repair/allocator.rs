@@ -38,6 +38,11 @@ impl<'a> Allocator<'a> {
         None
     }
 
+    /// The blocks that files had, as a union.
+    pub fn claimed(&self) -> &[Extent] {
+        &self.claimed
+    }
+
     /// The blocks that have been handed out.
     pub fn given(&self) -> &[Extent] {
         &self.given

@@ -23,7 +23,8 @@ use allmend_device::Error as DiskError;
 use allmend_format::{Block, Extent};
 use allocator::Allocator;
 use file::NewEntry;
-use writer::Writer;
+pub(crate) use storage::take_from_journals;
+use writer::{Scratch, Writer};
 pub(crate) use writer::{restore_torn, write_homes};
 
 use crate::census::FileNumber;
@@ -45,37 +46,52 @@ pub(crate) enum Ending {
     NoStorage,
 }
 
-/// Mends what `survey` found and whatever that uncovers. Unless it `is_mountable`, no node may mount the volume before
-/// a round has ended.
+/// What must happen before a node may mount the volume, should a thin disk have no storage for a whole round.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Hazard {
+    /// Nothing: nodes could mount it as it is before the repair began, or a round has ended.
+    None,
+    /// Changes to the metadata may have been lost, so a file's blocks may be on offer as free, or be another file's too.
+    LostChanges,
+}
+
+/// Mends what `survey` found and whatever that uncovers.
 pub(crate) async fn run(
     volume: &Volume,
     mut survey: Survey,
     options: &Options,
-    mut is_mountable: bool,
+    mut hazard: Hazard,
 ) -> Result<Ending> {
-    let (mut rounds, mut has_journals) = (ROUNDS_MAX + survey.census.len() / FILES_PER_ROUND_MAX, false);
+    let (mut rounds, mut scratch) = (ROUNDS_MAX + survey.census.len() / FILES_PER_ROUND_MAX, Scratch::Whole);
     while !survey.census.findings.is_empty() && rounds > 0 {
         let mut allocator = Allocator::new(&volume.superblock, &survey.census.claims);
-        match prepare(volume, &survey, &mut allocator, options).await {
-            Ok(inodes) => overwrite(volume, &survey, &allocator.taken(), &inodes).await?,
-            Err(error @ Error::Disk(DiskError::NoSpace)) => {
+        match prepare(volume, &survey, &mut allocator, scratch, options).await {
+            Ok(inodes) => overwrite(volume, &survey, &allocator.taken(), &inodes, scratch).await?,
+            Err(Error::Disk(DiskError::NoSpace)) => {
                 storage::give_back(volume, allocator.given()).await?;
-                match (is_mountable, has_journals) {
-                    (true, _) => return Ok(Ending::NoStorage),
-                    (false, true) => return Err(error),
-                    (false, false) => storage::take_from_journals(volume).await?,
+                if hazard == Hazard::None {
+                    return Ok(Ending::NoStorage);
                 }
-                has_journals = true;
-                continue;
+                if scratch == Scratch::Whole {
+                    storage::take_all_unused(volume, allocator.claimed()).await?;
+                    scratch = Scratch::Small;
+                    continue;
+                }
+                // To write or delete one of two such files would damage the other.
+                if !survey.contested.is_empty() {
+                    return Err(Error::NoStorageToSeparate);
+                }
+                overwrite(volume, &survey, allocator.claimed(), &[], Scratch::Unused).await?;
+                return Ok(Ending::NoStorage);
             }
             Err(error) => return Err(error),
         }
         // Two surveys of a large volume would take twice the memory.
         drop((allocator, survey));
         survey = Survey::take(volume, options).await?;
-        (rounds, is_mountable) = (rounds - 1, true);
+        (rounds, hazard) = (rounds - 1, Hazard::None);
     }
-    if has_journals {
+    if scratch == Scratch::Small {
         storage::give_back(volume, &[]).await?;
     }
     Ok(Ending::Finished(Box::new(survey)))
@@ -86,6 +102,7 @@ async fn prepare(
     volume: &Volume,
     survey: &Survey,
     allocator: &mut Allocator<'_>,
+    scratch: Scratch,
     options: &Options,
 ) -> Result<Vec<Block>> {
     let mut work: BTreeMap<FileNumber, Vec<NewEntry>> =
@@ -99,7 +116,7 @@ async fn prepare(
     }
 
     volume.unreadable.check()?;
-    storage::map_scratch(volume).await?;
+    storage::map_scratch(volume, scratch).await?;
     let mut rehearsal = Writer::rehearsing(volume);
     space::write_ledgers(volume, survey, &mut rehearsal).await?;
     space::write_groups(volume, &allocator.taken(), &mut rehearsal).await?;
@@ -111,8 +128,14 @@ async fn prepare(
 }
 
 /// The other two steps. The blocks that are `taken` are those of all files, both old and new.
-async fn overwrite(volume: &Volume, survey: &Survey, taken: &[Extent], inodes: &[Block]) -> Result<()> {
-    let mut writer = Writer::new(volume);
+async fn overwrite(
+    volume: &Volume,
+    survey: &Survey,
+    taken: &[Extent],
+    inodes: &[Block],
+    scratch: Scratch,
+) -> Result<()> {
+    let mut writer = Writer::new(volume, scratch);
     space::write_ledgers(volume, survey, &mut writer).await?;
     writer.barrier().await?;
     space::write_groups(volume, taken, &mut writer).await?;

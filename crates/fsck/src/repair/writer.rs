@@ -16,26 +16,49 @@ use crate::{Error, Result};
 
 const BATCH_BLOCKS_MAX: usize = 128;
 
+/// How much of the scratch area is used.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Scratch {
+    Whole,
+    /// For a thin disk that has no storage for more. It takes many more batches.
+    Small,
+    /// Only for ledgers and groups. The next repair makes a torn one anew, though it must then search the blocks that it covered.
+    Unused,
+}
+
+impl Scratch {
+    fn batch_blocks(self) -> usize {
+        if self == Self::Small { 4 } else { BATCH_BLOCKS_MAX }
+    }
+
+    pub fn area(self, volume: &Volume) -> Range<u64> {
+        let start = volume.superblock.journal_area(Slot(0)).start;
+        let blocks = if self == Self::Unused { 0 } else { self.batch_blocks() };
+        start..start + (blocks * BLOCK_BYTES) as u64
+    }
+}
+
 /// Writes blocks in no order, except across a barrier.
 pub(super) struct Writer<'a> {
     volume: &'a Volume,
     batch: Vec<Block>,
+    scratch: Scratch,
     is_rehearsing: bool,
 }
 
 impl<'a> Writer<'a> {
-    pub fn new(volume: &'a Volume) -> Self {
-        Self { volume, batch: Vec::new(), is_rehearsing: false }
+    pub fn new(volume: &'a Volume, scratch: Scratch) -> Self {
+        Self { volume, batch: Vec::new(), scratch, is_rehearsing: false }
     }
 
     /// One that changes nothing, and only has a thin disk map the blocks' homes.
     pub fn rehearsing(volume: &'a Volume) -> Self {
-        Self { is_rehearsing: true, ..Self::new(volume) }
+        Self { is_rehearsing: true, ..Self::new(volume, Scratch::Unused) }
     }
 
     pub async fn write(&mut self, block: &Block) -> Result<()> {
         self.batch.push(block.clone());
-        if self.batch.len() == BATCH_BLOCKS_MAX { self.barrier().await } else { Ok(()) }
+        if self.batch.len() == self.scratch.batch_blocks() { self.barrier().await } else { Ok(()) }
     }
 
     /// Returns once all blocks so far are home.
@@ -51,14 +74,24 @@ impl<'a> Writer<'a> {
         }
         let mut images = Vec::new();
         batch.iter().for_each(|block| block.seal_into(self.volume.superblock.seal_key, &mut images));
-        fill_scratch(self.volume, images).await?;
+        self.fill_scratch(images).await?;
         allmend_env::failpoint("fsck.repair.before_homes").await;
         write_homes(self.volume, &batch).await
     }
 
     pub async fn finish(mut self) -> Result<()> {
         self.barrier().await?;
-        fill_scratch(self.volume, Vec::new()).await
+        self.fill_scratch(Vec::new()).await
+    }
+
+    /// Writes `images` to the scratch area, padded with zeros so that no image of an earlier batch is left.
+    async fn fill_scratch(&self, mut images: Vec<u8>) -> Result<()> {
+        let area = self.scratch.area(self.volume);
+        if !area.is_empty() {
+            images.resize((area.end - area.start) as usize, 0);
+            self.volume.disk.write(area.start, images.into()).await?;
+        }
+        Ok(())
     }
 }
 
@@ -92,8 +125,9 @@ pub(crate) async fn restore_torn(volume: &Volume, was_unfinished: bool) -> Resul
         !Block::resembles(image, superblock.volume)
             || Block::verify_anywhere(image, superblock.seal_key).is_ok()
     };
-    let offsets = scratch_area(volume).step_by(BLOCK_BYTES);
-    let images = try_join_all(offsets.map(|offset| volume.read(offset, BLOCK_BYTES, is_sound))).await?;
+    let offsets = Scratch::Whole.area(volume).step_by(BLOCK_BYTES);
+    let images =
+        try_join_all(offsets.clone().map(|offset| volume.read(offset, BLOCK_BYTES, is_sound))).await?;
     let saved: Vec<_> = (images.iter())
         .filter_map(|image| Block::verify_anywhere(&image.bytes, superblock.seal_key).ok())
         .filter(|block| block.addr() < superblock.copy_addr())
@@ -108,16 +142,7 @@ pub(crate) async fn restore_torn(volume: &Volume, was_unfinished: bool) -> Resul
     let torn =
         saved.into_iter().zip(homes).filter(|(_, home)| *home == Err(Fault::Damaged(Damage::Checksum)));
     write_homes(volume, &torn.map(|(block, _)| block).collect::<Vec<_>>()).await?;
-    fill_scratch(volume, Vec::new()).await
-}
-
-/// Writes `images` to the scratch area, padded with zeros so that no image of an earlier batch is left.
-async fn fill_scratch(volume: &Volume, mut images: Vec<u8>) -> Result<()> {
-    images.resize(BATCH_BLOCKS_MAX * BLOCK_BYTES, 0);
-    Ok(volume.disk.write(scratch_area(volume).start, images.into()).await?)
-}
-
-pub(super) fn scratch_area(volume: &Volume) -> Range<u64> {
-    let start = volume.superblock.journal_area(Slot(0)).start;
-    start..start + (BATCH_BLOCKS_MAX * BLOCK_BYTES) as u64
+    // A thin disk may have no storage for the places that hold no image.
+    let used = offsets.zip(&images).filter(|(_, image)| Block::resembles(&image.bytes, superblock.volume));
+    all(used.map(|(offset, _)| volume.disk.write(offset, vec![0; BLOCK_BYTES].into()))).await
 }

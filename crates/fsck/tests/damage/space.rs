@@ -30,7 +30,7 @@ fn group_of(specimen: &Specimen, addr: BlockAddr) -> GroupId {
 }
 
 /// Changes a bit, and the header's count with it.
-fn mark(specimen: &Specimen, addr: BlockAddr, taken: bool) {
+pub fn mark(specimen: &Specimen, addr: BlockAddr, taken: bool) {
     let (superblock, group) = (specimen.superblock(), group_of(specimen, addr));
     let bit = addr.0 - superblock.group_space(group).start.0;
     specimen.edit(superblock.bitmap(group, 0), |bitmap| {

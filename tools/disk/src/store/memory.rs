@@ -1,6 +1,6 @@
 //! A store in memory, for the simulator. Whatever reaches it counts as durable.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -17,6 +17,8 @@ pub(crate) struct MemoryStore {
     backing_bytes: AtomicU64,
     serial: u64,
     pages: Mutex<BTreeMap<u64, Box<[u8]>>>,
+    /// The pages whose storage a snapshot shares.
+    shared: Mutex<BTreeSet<u64>>,
     record: Mutex<Vec<u8>>,
 }
 
@@ -27,6 +29,7 @@ impl MemoryStore {
             backing_bytes: u64::MAX.into(),
             serial,
             pages: Mutex::default(),
+            shared: Mutex::default(),
             record: Mutex::default(),
         }
     }
@@ -37,6 +40,11 @@ impl MemoryStore {
 
     pub fn set_backing_bytes(&self, bytes: u64) {
         self.backing_bytes.store(bytes, Ordering::Relaxed);
+    }
+
+    pub fn share_with_snapshot(&self, range: Range<u64>) {
+        let pages = held(self.pages.lock());
+        held(self.shared.lock()).extend(pages.range(range).map(|(start, _)| *start));
     }
 
     pub fn enlarge(&self, capacity_bytes: u64) {
@@ -76,8 +84,12 @@ impl Store for MemoryStore {
         let mut pages = held(self.pages.lock());
         for (start, piece) in pages_of(offset..offset + data.len() as u64) {
             let is_full = (pages.len() as u64 + 1) * PAGE_BYTES > self.backing_bytes.load(Ordering::Relaxed);
-            if is_full && !pages.contains_key(&start) {
+            let mut shared = held(self.shared.lock());
+            if is_full && (!pages.contains_key(&start) || shared.contains(&start)) {
                 return Err(io::ErrorKind::StorageFull.into());
+            }
+            if shared.remove(&start) {
+                self.backing_bytes.fetch_sub(PAGE_BYTES, Ordering::Relaxed);
             }
             let page = pages.entry(start).or_insert_with(|| vec![0; PAGE_BYTES as usize].into());
             page[within(start, &piece)].copy_from_slice(&data[within(offset, &piece)]);
