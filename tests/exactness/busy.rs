@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::process::Command;
 
-use crate::common::{Farm, Process, wait_until};
+use crate::common::{Farm, Process, Setup, wait_until};
 use crate::exactness::rig::beside;
 
 /// The start of each job. The files are another process's, since each child of this one would unmap them as it starts.
@@ -34,13 +34,21 @@ fn go(farm: &Farm) {
     fs::write(farm.dir().join("go"), "").unwrap();
 }
 
-/// Runs `script`, whose second part has 96 writers on node 0 beside it. Each write takes a turn of the node's loop.
+/// On a small volume the writers would wait for space.
+fn roomy_farm() -> Farm {
+    Farm::with(2, Setup { size: "200T", journal_size: "256M", ..Setup::default() })
+}
+
+/// Runs `script`, whose second part has 240 writers on node 0 beside it. Together they fit into its buffers, so none waits for
+/// the disk, and the kernel's queue is never empty.
 fn run_beside_writers(farm: &Farm, script: &str) {
-    let (job, pixels) = (start(farm, script), vec![1; 1 << 20]);
-    let frames = Vec::from_iter((0..96).map(|it| File::create(farm.path(0, format!("frame{it}"))).unwrap()));
+    let (job, pixels) = (start(farm, script), vec![0; 256 << 10]);
+    let frames = Vec::from_iter((0..240).map(|it| File::create(farm.path(0, format!("frame{it}"))).unwrap()));
     // The script may kill the node.
     let write = |writer: usize| _ = frames[writer].write_at(&pixels, 0);
     let status = beside(frames.len(), write, || {
+        // The first writes wait for space, and so leave the queue empty.
+        wait_until("the writers to overwrite", || farm.node(0).counter("/fuse/calls/write") > 1000);
         go(farm);
         job.wait()
     });
@@ -48,7 +56,7 @@ fn run_beside_writers(farm: &Farm, script: &str) {
 }
 
 fn expect_durable_on_a_busy_node(confirm: &str) {
-    let farm = Farm::new(2);
+    let farm = roomy_farm();
     let script = format!(
         "(fd, mapping), root = mapped('cache'), os.open('mnt/0', os.O_RDONLY)
 fcntl.flock(fd, fcntl.LOCK_EX); ready(); mapping[:] = b'new'; {confirm}; os.kill({}, 9); os._exit(0)",
@@ -72,7 +80,7 @@ fn the_fsync_of_a_directory_on_a_busy_node_makes_all_stores_durable() {
 
 #[test]
 fn a_time_that_is_set_on_a_busy_node_is_not_moved_by_an_earlier_store() {
-    let farm = Farm::new(2);
+    let farm = roomy_farm();
     run_beside_writers(
         &farm,
         "fd, mapping = mapped('copy'); ready(); mapping[:] = b'new'; os.utime(fd, (9, 9))",

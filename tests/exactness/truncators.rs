@@ -56,6 +56,8 @@ fn stall_a_punch(failpoints: &[(&str, Duration)]) {
     fs::write(node.path("file"), [1; PAGE]).unwrap();
     let [file, other] = [0, 1].map(|node| read_write(&farm.path(node, "file")));
     let mapping = Mapping::new(&file, PAGE, true);
+    // This brings the lock back.
+    file.write_all_at(&[1], 0).unwrap();
     let hold =
         |from: usize| String::from_iter(failpoints[from..].iter().map(|it| format!("{} hold\n", it.0)));
     node.set_failpoints(&hold(0));
@@ -84,6 +86,7 @@ fn stall_a_punch(failpoints: &[(&str, Duration)]) {
 #[test]
 fn a_punch_that_stalls_with_the_file_locked_keeps_the_lock_until_its_reply() {
     stall_a_punch(&[
+        ("fuse.allocate.before_change", Duration::from_millis(500)),
         ("fs.allocate.locked", Duration::from_secs(4)),
         ("fuse.allocate.after_change", Duration::from_millis(500)),
     ]);
