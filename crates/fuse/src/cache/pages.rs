@@ -300,6 +300,11 @@ impl Pages {
         self.locked.borrow().iter().any(|locked| locked.inode == inode.id)
     }
 
+    /// Whether it has fills, and nobody holds those off who could be waiting for a write-back.
+    pub(super) fn has_fills_under_way(&self, inode: &Inode) -> bool {
+        self.has_fills(inode) && self.phase.get() < Phase::Closed && self.turn.try_read().is_ok()
+    }
+
     /// Whether a request that has arrived may be keeping a thread from a page of `inode`.
     pub(super) fn is_busy(&self, inode: &Inode) -> bool {
         self.write_backs.get() > 0 || self.has_fills(inode)
@@ -491,7 +496,8 @@ impl Cache {
                 file.inodes()
                     .iter()
                     .filter(|it| file.pages().has_fills(it))
-                    .for_each(|it| it.overtake_sleepers());
+                    .flat_map(|it| it.sleepers())
+                    .for_each(|it| it.overtake("the lock is void"));
             }
         }
     }

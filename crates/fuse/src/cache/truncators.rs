@@ -87,9 +87,10 @@ impl Truncator {
         !self.receipt.has_left() && !self.is_overtaken.get()
     }
 
-    fn overtake(&self) {
+    pub(super) fn overtake(&self, why: &'static str) {
         if !self.is_overtaken.replace(true) {
             reached("a truncator was overtaken");
+            tracing::debug!("thread {} is overtaken, since {why}", self.receipt.thread());
             self.change.notify_waiters();
         }
     }
@@ -151,10 +152,9 @@ impl Inode {
         self.sift_truncators();
     }
 
-    /// Lets a call go ahead that keeps the size from being lowered. The truncators for which it waits may be asleep on
-    /// the very page that needs that.
-    pub(super) fn overtake_sleepers(&self) {
-        self.truncators().iter().filter(|it| it.seen_asleep.get().is_some()).for_each(|it| it.overtake());
+    /// The truncators that were asleep at the last look, perhaps on the page of a fill.
+    pub(super) fn sleepers(&self) -> Vec<Rc<Truncator>> {
+        self.truncators().into_iter().filter(|it| it.seen_asleep.get().is_some()).collect()
     }
 
     fn truncators(&self) -> Vec<Rc<Truncator>> {
@@ -340,7 +340,9 @@ impl Cache {
     async fn follow(&self, inode: &Inode, truncator: &Truncator) {
         let (receipt, began) = (&truncator.receipt, now());
         let is_held_up = || {
+            // To overtake a thread that is asleep on a fill's page could leave that fill no answer.
             inode.file.is_mapped()
+                && !inode.file.pages().has_fills_under_way(inode)
                 && inode.file.any_inode(|it| it.size.holds_up_write_backs() && !it.filled.is_empty())
         };
         let (mut first_ticks, mut unexplained, mut held_up) = (None, Duration::ZERO, Duration::ZERO);
@@ -387,12 +389,13 @@ impl Cache {
                 let may_wait_for_page = timeout(WAIT_MAX, self.kernel.may_wait_for_page(receipt.thread()));
                 matches!(sight, Sight::Blocked) && may_wait_for_page.await.is_ok_and(|may| !may)
             };
-            if held_up >= HELD_UP_MAX
-                || unexplained >= UNSENT_MAX && !truncator.is_sure_to_tell()
+            if held_up >= HELD_UP_MAX {
+                truncator.overtake("a truncate holds up write-backs");
+            } else if unexplained >= UNSENT_MAX && !truncator.is_sure_to_tell()
                 || began.elapsed() >= OUTLAST_MAX
                 || unexplained >= HELD_UP_MAX && truncator.holds_back() && is_behind_a_call().await
             {
-                truncator.overtake();
+                truncator.overtake("it is slow to leave");
             }
             sleep(pause).await;
         }

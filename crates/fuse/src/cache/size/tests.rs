@@ -471,3 +471,20 @@ fn attributes_do_not_pass_for_expired_while_the_thread_that_is_to_store_them_wai
         assert!(!inode.attributes.needs_expiry());
     });
 }
+
+#[test]
+fn a_truncate_overtakes_a_thread_that_sleeps_on_a_fill_only_if_that_fill_is_held_off() {
+    for is_held_off in [false, true] {
+        play(async |_, cache, inode| {
+            let _mapper = cache.add_mapper(&inode.file).await;
+            cache.begin_fill(inode, 0..4096, 1).finish();
+            let (_fill, _truncating) = (cache.begin_fill(inode, 8192..12288, 2), inode.size.truncating());
+            let _turn = if is_held_off { Some(cache.hold_off_fills(&inode.file).await) } else { None };
+            cache.lowered_by(inode, 512, OWN);
+            assert_eq!(
+                timeout(5 * WAIT_MAX, cache.outlast_truncators(&inode.file)).await.is_ok(),
+                is_held_off
+            );
+        });
+    }
+}
