@@ -109,7 +109,12 @@ impl Truncator {
             Clears::From(size) if file.is_mapped() => index(*size) < data.len(),
             Clears::From(size) => data[index(*size)..].iter().any(|byte| *byte != 0),
             Clears::Hole(hole) => data[index(hole.start)..index(hole.end)].iter().any(|byte| *byte != 0),
-            Clears::Written(_) if self.is_passed.get() => false,
+            // A read-ahead can fail without harm, so it need not pass a writer that is known to be in its call.
+            Clears::Written(_)
+                if self.is_passed.get() && (locked_since.is_some() || !self.is_sure_to_tell()) =>
+            {
+                false
+            }
             Clears::Written(written) => {
                 // If it waits for this very page, it drops that before it raises the size.
                 let is_dropped = locked_since.is_some_and(|since| self.seen_asleep.get() > Some(since))

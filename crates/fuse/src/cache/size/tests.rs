@@ -488,3 +488,15 @@ fn a_truncate_overtakes_a_thread_that_sleeps_on_a_fill_only_if_that_fill_is_held
         });
     }
 }
+
+#[test]
+fn no_read_ahead_passes_a_sleeping_writer_that_still_has_the_inodes_lock() {
+    play(async |kernel, cache, inode| {
+        kernel.is_unlocked.set(Some(false));
+        cache.written_by(inode, 8192..8200, 7).await;
+        for _ in 0..5 {
+            assert!(cache.would_be_spoilt(inode, &(0..16384), &[], now()));
+            sleep(WAIT_MAX).await;
+        }
+    });
+}
