@@ -39,7 +39,7 @@ const OUTLAST_MAX: Duration = Duration::from_secs(30);
 const HELD_UP_MAX: Duration = Duration::from_millis(250);
 
 /// How long one is waited for that sleeps on a page of which no request has told. Whoever has locked that page is waiting
-/// for a processor, unless it is another file's. This limit is only for a node that cannot tell the two apart.
+/// for a processor, unless it is another file's.
 const UNSENT_MAX: Duration = Duration::from_secs(4);
 
 /// How long one is given to show by itself that it has left, before the node makes a call to find out.
@@ -355,15 +355,16 @@ impl Cache {
         loop {
             let pause = if truncator.is_overtaken.get() { 10 * RETRY } else { RETRY };
             let looked = now();
-            let sight = self.kernel.look_at(receipt.thread()).await;
+            let sight = match self.kernel.look_at(receipt.thread()).await {
+                // It has had its time to run, and the inode's lock has not told that it has left.
+                Sight::Hidden if receipt.is_in() && truncator.is_sure_to_tell() => Sight::Blocked,
+                sight => sight,
+            };
             self.notice_late_raise(inode, truncator).await;
-            // A thread that cannot be seen, and that has had its time to run, is most likely asleep.
-            let is_asleep =
-                matches!(sight, Sight::Blocked) || matches!(sight, Sight::Hidden) && receipt.is_in();
-            truncator.seen_asleep.set(is_asleep.then_some(looked));
+            truncator.seen_asleep.set(matches!(sight, Sight::Blocked).then_some(looked));
             match sight {
                 Sight::Elsewhere => return,
-                Sight::Hidden if receipt.is_in() && !truncator.is_sure_to_tell() => return,
+                Sight::Hidden if receipt.is_in() => return,
                 Sight::Running { user_ticks } if user_ticks > *first_ticks.get_or_insert(user_ticks) => {
                     return;
                 }
@@ -371,7 +372,7 @@ impl Cache {
                     self.kernel.lend_priority(receipt.thread());
                     next_loan = looked + WAIT_MAX;
                 }
-                Sight::Blocked | Sight::Hidden if is_held_up() => held_up += pause,
+                Sight::Blocked if is_held_up() => held_up += pause,
                 Sight::Hidden | Sight::Running { .. } => {}
                 Sight::Blocked if inode.file.pages().is_busy(inode) => {}
                 Sight::Blocked if truncator.is_own => {}
@@ -382,8 +383,13 @@ impl Cache {
                 }
                 Sight::Blocked => unexplained += pause,
             }
-            if unexplained >= PATIENCE && !inode.may_have_pages() && !truncator.is_sure_to_tell() {
-                return;
+            // That the node has yet to get the inode's lock shows nothing. A later call, such as an `unlink`, may hold it
+            // and wait for us, with this thread asleep behind it.
+            if unexplained >= PATIENCE && !inode.may_have_pages() {
+                if !truncator.is_sure_to_tell() {
+                    return;
+                }
+                truncator.overtake("no page is known on which it could sleep");
             }
             // Some kernels raise the size first, and drop other pages after an append than it has written.
             if truncator.is_writer() && began.elapsed() >= WAIT_MAX && !matches!(sight, Sight::Running { .. })
@@ -396,7 +402,7 @@ impl Cache {
             };
             if held_up >= HELD_UP_MAX {
                 truncator.overtake("a truncate holds up write-backs");
-            } else if unexplained >= UNSENT_MAX && !truncator.is_sure_to_tell()
+            } else if unexplained >= UNSENT_MAX
                 || began.elapsed() >= OUTLAST_MAX
                 || unexplained >= HELD_UP_MAX && truncator.holds_back() && is_behind_a_call().await
             {

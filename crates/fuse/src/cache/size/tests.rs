@@ -444,14 +444,21 @@ fn an_empty_queue_proves_nothing_while_other_files_write_backs_fill_the_kernels_
 }
 
 #[test]
-fn a_sleeping_truncator_is_waited_for_just_as_long_as_it_has_the_inodes_lock() {
+fn a_sleeping_truncator_spoils_fills_until_the_inodes_lock_is_free_but_is_overtaken_meanwhile() {
     for (is_mapped, has_left) in [(false, false), (false, true), (true, false), (true, true)] {
         play(async |kernel, cache, inode| {
             let _mapper = if is_mapped { Some(cache.add_mapper(&inode.file).await) } else { None };
             kernel.is_unlocked.set(Some(has_left));
             cache.set_by(inode, 100, 7);
-            let patience = if has_left { PATIENCE } else { 20 * WAIT_MAX };
-            assert_eq!(timeout(patience, cache.outlast_truncators(&inode.file)).await.is_ok(), has_left);
+            // The lock may be with a later call, which waits for whoever waits here.
+            let patience = if has_left {
+                PATIENCE
+            } else if is_mapped {
+                5 * WAIT_MAX
+            } else {
+                2 * PATIENCE
+            };
+            assert!(timeout(patience, cache.outlast_truncators(&inode.file)).await.is_ok());
             assert_eq!(cache.would_be_spoilt(inode, &(0..4096), &[1; 4096], now()), !has_left);
         });
     }
