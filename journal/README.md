@@ -75,6 +75,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [appends-in-pieces](decisions/appends-in-pieces.md): every request writes its own bytes, and a cut append waits or ends short.
 - [kernel-caches](decisions/kernel-caches.md), [kernel-races](decisions/kernel-races.md): the first boundary, which those replaced, and what it taught.
 - [killed-callers](decisions/killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
+- [threads](decisions/threads.md): three bounded pools, each with a reserve.
 - [fuse-codec](decisions/fuse-codec.md): why no FUSE library would do.
 - [disk-fence](decisions/disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
 - [who-may-log-in](decisions/who-may-log-in.md): the disk of `allmend up` asks the kernel which user is calling.
@@ -392,5 +393,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`up` hid that it killed nodes](bugs/up-hid-that-it-killed-nodes.md)
 - [`up` ends with status 0 though a node has died while leaving](bugs/up-hides-a-node-that-fails-while-leaving.md)
 - [Waits for a caller's rights gave up, and answered](bugs/waits-for-rights-gave-up-and-answered.md)
+- [Waits at the kernel's edge gave up, and went on as if they had succeeded](bugs/waits-gave-up-and-went-on.md)
 - [A mapped file stood still for 10 to 45 s while two nodes truncated it](bugs/write-back-was-taken-for-its-senders-next-call.md)
 - [One node with a wrong MTU got every healthy node fenced](bugs/wrong-mtu-gets-healthy-nodes-fenced.md)

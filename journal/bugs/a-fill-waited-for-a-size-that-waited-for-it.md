@@ -1,6 +1,6 @@
 # A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended
 
-For a file's last page, `FALLOC_FL_ZERO_RANGE` now fails instead, and the stall is left for a read that begins just as that call ends.
+For a file's last page, `FALLOC_FL_ZERO_RANGE` is now refused instead. No stall is left, but a file's very first read by pages can fail.
 
 ## How it showed
 
@@ -24,17 +24,27 @@ That left a range which ends in the file's last page, when a fault or a `splice`
 - A truncate lowers the size of the file's other names that are open for writing, as it does on other nodes. So the size is too large only if the two calls overlap. An append through such a name had also gone by the old size.
 - The allocation looks for such a fill, and fails, since the kernel then clears nothing. It says `EOPNOTSUPP` before it has changed anything, and `EIO` afterwards.
 
+A read could still lock the page between that look and the kernel's. Three rules for the refusal were weighed:
+
+| Refuse it | Stall | Cost |
+|---|---|---|
+| Always, as NFS does | None | Programs that use it today break. Not built. |
+| Whenever the kernel's size is too large | None | It hits one program that cuts a mapped file through one mount and then zeroes it through another, since such a truncate cannot wait for other nodes. For two names on one node, the truncate had to lower the other name first. Built in "Refuse to zero the last page only beside a truncate, and never stall", and its own test failed. |
+| Whenever it is too large and another thread has asked for pages since the file was opened | 0.5 s, for the first such read | Chosen (`cache/zeroing.rs`). |
+
+After a refusal the node lowers the size, so that the next try succeeds.
+
 ## Why there is no fix for the rest
 
 `fuse_file_fallocate` sets the flag before it sends the request, and after a success clears it only once it has had the page. Only the reply to a `SETATTR` could lower the size meanwhile, and that call needs the inode's lock, which the allocation has.
-To fill the page would let `splice` hand out zeros from past the end. So one of the two calls must fail. If the page is locked between our look and the kernel's, that is the read, after ten seconds.
+To fill the page would let `splice` hand out zeros from past the end. So one of the two calls must fail. If the first reader locks the page between our look and the kernel's, that is the read, after half a second.
 
 ## Test
 
 `exactness::sizes::zeroing_a_range_does_not_wait_for_a_read_ahead_that_waits_for_a_smaller_size`, and
 `a_truncate_does_not_wait_for_a_thread_that_sleeps_on_a_page_which_waits_for_the_truncate` in `crates/fuse/src/cache/size/tests.rs`.
 Also `zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page` and `an_append_goes_by_the_size_that_the_file_has_been_cut_to_through_another_name`, in `exactness`.
-`zeroing_a_range_succeeds_beside_a_truncate_and_a_fill_of_the_last_page` there is expected to fail.
+`zeroing_the_last_page_…` and `a_first_read_that_begins_as_the_zeroing_ends…` there aim the rest. `such_a_read_succeeds` is expected to fail.
 
 ## Cost
 

@@ -20,6 +20,20 @@ A thread that only waits for that lock in its next call is thus not taken for on
 
 `a_truncator_may_be_asleep_on_a_page_whose_read_has_yet_to_be_sent`, in `crates/fuse/src/cache/size/tests.rs`.
 
+## A bug that this fix brought
+
+A job truncated a file and went straight into an uninterruptible sleep elsewhere, as on a hung NFS server. Another node saved the file again. A reader on the first node then hung for 20 s, and died of `SIGBUS`.
+The node knew only that the thread slept uninterruptibly, as it would on a page.
+
+To go by its `wchan` would be a guess: a thread that clears pages also sleeps on the mapping's `i_mmap_rwsem`. But a truncate, a punch and a write hold the inode's `i_rwsem` until they are done.
+So after 20 ms the node makes a seek of its own, which takes that lock (`fuse_file_llseek`). Once that returns, the thread has left. This is a proof, and takes no right to look at anybody.
+A `stat` or a lookup that stores a size holds no such lock. For those, and for an inode out of reach, root reads from the thread's stack that it sleeps outside FUSE.
+
+**A wrong guess.** The first version also took the converse for true, and waited 30 s for a thread while the seek had not returned. Two of 5,000 seeds then stood still: an `unlink` held the lock and waited for a recall,
+which waited for the thread, which slept behind the `unlink`. A thread is now overtaken as soon as before. It is only no longer forgotten.
+
+The tests are in `tests/exactness/truncators.rs`, and `a_sleeping_truncator_spoils_fills_until…` beside the one above.
+
 ## Cost
 
-If a thread goes straight from a truncate into an uninterruptible sleep elsewhere, and another node extends the file, a fault on the new part waits for it. After ten seconds that ends in `SIGBUS`.
+A call of the node's own for each truncator that somebody waits 20 ms for. A watch on the file sees that as an open and a close.

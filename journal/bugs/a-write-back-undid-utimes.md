@@ -10,14 +10,14 @@ The node hears of a store only at its write-back, and stamps the file then.
 
 ## Fix
 
-A change of the mtime first has the file's pages written back, by a `syncfs` of the node's own (`try_to_collect_stores_of`, in `fuse/src/calls/stores.rs`). The kernel holds up write-backs only for a truncate, and the node holds no lock while it waits.
+A change of the mtime first has the file's pages written back, by a `syncfs` of the node's own (`collect_stores_of`, in `fuse/src/calls/stores.rs`). The kernel holds up write-backs only for a truncate, and the node holds no lock while it waits.
 
-If the node cannot reach its mount, or a write-back has stood still for 0.3 s, the time is set without that, and a later write-back can still move it. POSIX allows that.
+If the flusher is held up, the file's pages are [sent by themselves](one-file-stopped-the-saving-of-stores.md).
 
 ## A bug that the first fix brought
 
 Found by an independent tester of the fix, which dropped the pages as well. On one node, a `touch` then lost up to 10 MB of an `O_DIRECT` read into the mapping, since [a drop ignores pins](read-into-a-mapping-was-lost.md).
-And reads by io_uring into it said `EIO` from then on, as they may once pages have been dropped. So no page is dropped for the sake of a time, even if there is no other way to have it written.
+And reads by io_uring into it said `EIO` from then on, as they may once pages have been dropped. So no page is dropped for the sake of a time, unless the node has no way at all to its mount, and so drops them every 0.3 s to save them.
 
 ## Test
 

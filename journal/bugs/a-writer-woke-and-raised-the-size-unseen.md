@@ -19,6 +19,8 @@ Fills still stop waiting for such a writer after a second, since it may sleep on
 The simulator then found that the node does not always see it leave (seed 61036724 of `--syscalls`, on `e2fdc14`). The writer had raised the size, returned, and faulted on a page that another thread was reading.
 That sends no request, so it still seemed asleep in its write, and a second later the page was filled with zeros from past the end. Now each look at a writer is also a look at the size, if that has been measured behind it (`notice_late_raise`).
 
+A read-ahead no longer passes such a writer if the node can wait for the inode's lock (seed 2000654 under `stalls,hot,new`). It fails instead, and the kernel asks for single pages.
+
 ## What was tried
 
 That leaves the moment until the node's next look, or the writer's next request. To count its size as raised throughout would keep the read that it sleeps on from being answered.

@@ -42,7 +42,17 @@ In seed 61107470 a truncate was let go ahead instead, and another node extended 
 A punch has a way of its own, with no truncate (seed 74031642 of `--syscalls`, on `a984afa`). A recall waits for a punch for 3 s (`PUNCH_MAX`), counted from when it begins to take back the pages.
 The disk was away for longer than that, and a punch began when it was back. So the lock went between the hole and the reply, and another node stored into the hole.
 A fault had locked that page here. It could not be filled with bytes that the puncher would clear, and the puncher slept on it. After 10.6 s the fault ended in `SIGBUS`. No byte was seen to be lost.
-The calls and replies are in the trace; that the 3 s had run out is inferred from the code. No fix has been tried. `a_punch_after_a_stall_of_the_disk_does_not_stop_its_file` plays that seed, and is expected to fail.
+The calls and replies are in the trace; that the 3 s had run out is inferred from the code.
+To count the 3 s from the first punch that the recall meets mended that seed, but not a stall in the middle of that punch. Now the time in which the punch uses the lock does not count, and once the hole is made the recall waits for the reply, unless its lock is void.
+`a_punch_that_stalls…`, in `tests/exactness/truncators.rs`, aims both. The limit stays for a punch that has yet to make its hole, or to announce a new size, since that may wait for other nodes.
+
+Three more ways to be overtaken were of our own making:
+
+- A thread that had left its call and slept on another file's page looked like a truncator, unless the node could read its stack. [The inode's lock](a-sleeping-truncator-erased-a-store.md) now tells.
+- A truncate overtook the node's `stat` after 0.25 s, as if that waited for a write-back, while it slept on a fill that was merely slow (seed 2000252 under `stalls,hot,new`). That time now counts only while fills are held off, or there is none.
+- A fill overtook sleepers by a look at the size that could be older than their sleep. This was found by reading.
+
+`--log debug` says why each thread is overtaken.
 
 ## What was tried
 

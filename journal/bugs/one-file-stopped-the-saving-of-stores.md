@@ -1,7 +1,5 @@
 # One mapped file that waited for a silent node stopped the saving of all stores
 
-**Open while a `close` waits for the file that is held up.**
-
 ## How it showed
 
 Found by an independent tester of what programs see. A node extended a mapped file that a paused node had open, and stored to it. It then stored to another file, and was killed 1.7 s later. That store was lost.
@@ -24,10 +22,16 @@ Dropping the other files' pages writes them back without the flusher, and passed
 it could lose a read into a mapping that `msync` then confirms, on one node. An independent tester of that fix showed the loss in 4 runs of 4, with an `O_DIRECT` read
 from a local disk while one block of another mapped file was slow. The stores that it saved had been confirmed to nobody.
 
+What works is `sync_file_range`, which sends one file's pages from the calling thread and drops none. The node uses it for each file while the flusher is held up, and for an unlock or a `futimens` after 0.1 s.
+The first version had three faults. It started two threads for every file at once. The close of its descriptor waited for the write-backs, and so could stop the flusher itself, until own opens got `FOPEN_NOFLUSH`.
+And it left `futimens` and unlocks to the flusher. Those need all three flags, since with fewer the kernel may pass over pages (`WB_SYNC_NONE`).
+
+It does not replace the `syncfs`: that is one call for any number of files, and no watch sees it.
+
 ## Test
 
 `stores_become_durable_while_another_node_has_yet_to_hear_that_their_file_has_grown` and `stores_are_saved_while_those_to_another_file_are_held_up`, in `tests/exactness/saving.rs`.
-`stores_are_saved_while_a_close_of_another_file_is_held_up`, beside them, is expected to fail.
+Also `stores_are_saved_while_a_close_of_another_file_is_held_up`, and `a_time_is_set_and_a_lock_given_up_while…` in `busy.rs`.
 
 ## Cost
 

@@ -1,7 +1,5 @@
 # Stores to a mapping died with their node after their lock had been given up
 
-Fixed in part.
-
 ## How it showed
 
 An independent tester had a SQLite database in WAL mode open on two nodes, with `synchronous=EXTRA`. A job committed a row, and its node was then killed. The other node's next commit
@@ -21,7 +19,7 @@ A second tester found three faults in the first version, which are mended. A sig
 
 With three nodes committing, and one job and its node killed every few seconds, 78 kills lost no confirmed row and left a sound database, with `synchronous` at `EXTRA` or `NORMAL`. Before, 38 kills lost at least 20 rows.
 
-## What is left
+## What that left
 
 - SQLite ignores the result of that unlock. If the node dies or is fenced after the log's `fsync` and before the unlock has ended, and the job lives on, it is told of a commit that is lost.
   No call whose failure it would heed comes after the stores, and the kernel tells of no store, so the node has nothing to hold back.
@@ -31,11 +29,20 @@ With three nodes committing, and one job and its node killed every few seconds, 
 
 A rollback journal has none of these faults.
 
+## Nodes take turns
+
+All four need an index that outlives the node which was changing it. SQLite rebuilds the index from the log whenever it finds byte 128 of the `-shm` file unlocked. So between nodes, the read lock on that byte now counts as a write lock (`fs/src/advisory/wal_index.rs`).
+`F_GETLK` must show it as one too: SQLite takes a read lock there to mean that the index is good. To refuse WAL mode altogether would break the many programs that use it on one node.
+
+The first version had three gaps, all found by reading. The file counted as an index only if this was its first lock. It did not count if its path was unknown, as after another node's move. And only the holder applied the rule, so it lapsed if that ran `4eb8f01`.
+
 ## Test
 
-`stores_under_a_lock_are_durable_once_*`, in `tests/exactness/saving.rs`. There too is `sqlite_in_wal_mode_confirms_no_commit_that_dies_with_its_node`, which is expected to fail.
+`stores_under_a_lock_are_durable_once_*`, in `tests/exactness/saving.rs`. `sqlite.rs` beside it kills a node in a commit, and has three nodes take turns.
 
 ## Cost
 
-Such an unlock waits for the node's buffered writes, for the kernel to send the dirty pages of all files, and for a commit. So it can wait for a silent node that holds up another mapped file.
+Such an unlock waits for the node's buffered writes, for the kernel to send the dirty pages of all files, and for a commit.
 SQLite in WAL mode made half as many commits in the test above. A file that has never been mapped or spliced costs nothing.
+
+Beside a connection that stays open on another node, SQLite in WAL mode tries for 10 s, whatever its busy timeout, and then says "locking protocol".
