@@ -127,7 +127,7 @@ pub fn planted(bug: Bug) -> bool {
         names.map(|name| name.parse().expect("$ALLMEND_PLANT")).collect()
     });
     #[cfg(feature = "sim")]
-    if let Some(planted) = crate::sim::try_with(|world| world.planted.contains(&bug)) {
+    if let Some(planted) = crate::sim::try_with(|world| world.planted.iter().any(|name| name == bug.name())) {
         return planted;
     }
     PLANTED.contains(&bug)

@@ -37,8 +37,6 @@ pub use network::{
 use world::{World, with};
 pub(crate) use world::{is_running, try_with};
 
-use crate::Bug;
-
 /// One simulation. While it exists, all that this thread asks of the crate is simulated.
 pub struct Sim {
     // Also keeps the simulation on its thread.
@@ -118,6 +116,6 @@ pub fn reached_counts() -> BTreeMap<&'static str, u64> {
 }
 
 /// Makes [`planted`](crate::planted) true for `bug` on every host.
-pub fn plant(bug: Bug) {
-    with(|world| world.planted.push(bug));
+pub fn plant(bug: impl std::fmt::Display) {
+    with(|world| world.planted.push(bug.to_string()));
 }

@@ -12,7 +12,7 @@ use super::executor::Tasks;
 use super::host::{FailpointHook, Host, Machine};
 use super::network::{EndId, Wires};
 use super::random::{Random, mix};
-use crate::{Bug, Instant};
+use crate::Instant;
 
 const DEFAULT_TIME_LIMIT_NS: u64 = 3600 * 1_000_000_000;
 /// The wall clocks start in January 2027.
@@ -51,7 +51,8 @@ pub(crate) struct World {
     pub(super) steps: u64,
     pub(crate) random: Random,
     pub(crate) reached: BTreeMap<&'static str, u64>,
-    pub(crate) planted: Vec<Bug>,
+    /// The bugs, which it knows by name, as it does failpoints and rare paths.
+    pub(crate) planted: Vec<String>,
 }
 
 impl World {
