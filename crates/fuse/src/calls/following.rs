@@ -204,7 +204,7 @@ impl Adapter {
     pub(super) fn follow(&self, inode: &Rc<Inode>, cause: Cause) -> impl Future<Output = bool> + use<> {
         let (mut strays, (tell, told)) = (self.following.strays.borrow_mut(), oneshot::channel());
         let Stray { next, given, .. } = strays.entry(inode.id.0).or_insert_with(|| {
-            let this = self.cache.follower.get().and_then(|this| this.upgrade()).expect("it is in use");
+            let this = self.this.upgrade().expect("it is in use");
             spawn(this.bring_home(inode.clone()));
             Stray::default()
         });

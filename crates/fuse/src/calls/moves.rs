@@ -20,15 +20,15 @@ use allmend_env::{Instant, now, reached, spawn, timeout};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Place};
-use futures::future::join_all;
+use futures::future::{LocalBoxFuture, join_all};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use super::Adapter;
 use super::following::Cause;
 use super::sightings::{Sighting, make_room};
-use crate::cache::count;
 use crate::cache::inodes::{Inode, Name};
+use crate::cache::{Follower, count};
 use crate::kernel::Purpose;
 use crate::kernel::climbs;
 use crate::protocol::abi::NodeId;
@@ -123,6 +123,16 @@ pub(super) fn can_move(inode: &Inode) -> bool {
 }
 
 /// Rule 1.
+impl Follower for Adapter {
+    fn moved(self: Rc<Self>, place: Place) -> LocalBoxFuture<'static, bool> {
+        Box::pin(self.hear_of_move(place))
+    }
+
+    fn may_have_moved(&self, dir: FileId) {
+        self.check_place(dir, None);
+    }
+}
+
 impl Adapter {
     /// Whether the kernel may have `inode` in another directory than its attributes say.
     pub(super) fn may_be_astray(&self, inode: &Inode, attr: &Attr) -> bool {

@@ -41,7 +41,7 @@ impl Adapter {
         if !has_name || inode.file.id.is_directory() {
             return;
         }
-        let (id, this) = (inode.id, self.cache.follower.get().expect("it is set at the start").clone());
+        let (id, this) = (inode.id, self.this.clone());
         let adapter = this.clone();
         let recount = async move {
             let adapter: Rc<Self> = adapter.upgrade()?;

@@ -139,7 +139,7 @@ impl Adapter {
         if !(file.is_mapped() && file.has_pages() || file.pages().were_written.get()) {
             return Ok(());
         }
-        let this = self.cache.follower.get().and_then(|this| this.upgrade()).expect("it is in use");
+        let this = self.this.upgrade().expect("it is in use");
         let open = open.clone();
         // Writes that the disk refuses stay to be reported through their descriptors.
         let save = spawn(async move {
