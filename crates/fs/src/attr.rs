@@ -7,9 +7,9 @@ use futures::future::{OptionFuture, join};
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
+use crate::data::{Consulted, Question};
 use crate::inode::txn::Edit;
 use crate::inode::{Provisional, Shared, now, told_attr};
-use crate::names::{Consulted, Question};
 use crate::{Attr, Caller, Capability, Error, Fs, Growth, Permissions, Result, Root, SetAttr, WRITE, peers};
 
 /// Asks a directory's owner, or a file's mapper, for its attributes.

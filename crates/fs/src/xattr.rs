@@ -9,10 +9,10 @@ use allmend_format::item::{NAME_BYTES_MAX, XATTR_BYTES_MAX, XATTR_PLACE_KEYS, XA
 
 use serde::{Deserialize, Serialize};
 
+use crate::data::{Consulted, Question};
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Shared, now};
-use crate::names::{Consulted, Question};
 use crate::silent::restart_if_void;
 use crate::space::Reservation;
 use crate::{Caller, Error, Fs, Permissions, READ, Result, Root, SetXattr, WRITE, acl, peers};

@@ -33,6 +33,7 @@ pub use self::quota::LOCKS_PER_USER_MAX;
 use self::quota::Quota;
 pub use self::table::{Claim, Locker};
 use self::table::{Origin, Table, Ticket};
+use crate::data::AdvisoryLocks;
 use crate::peers::OBSTACLE;
 use crate::{Error, Fs, Handle, Lock, Result, interrupt};
 
@@ -63,7 +64,11 @@ pub(crate) struct Locking {
     ticket: Ticket,
 }
 
-impl Locking {
+impl AdvisoryLocks for Locking {
+    fn ticket(&self) -> Ticket {
+        self.ticket
+    }
+
     fn end(&self) {
         if let Some(fs) = self.fs.upgrade() {
             fs.advisory.change(self.file, |table, quota| table.close(self.ticket, quota));
@@ -170,12 +175,10 @@ impl Fs {
             self.advisory.files.borrow_mut().entry(file).or_insert_with(new).is_wal_index |=
                 self.marks_wal_index(file, claim);
         }
-        let locking = handle.locking.get_or_init(|| Locking {
-            fs: self.this.clone(),
-            file,
-            ticket: self.advisory.next_ticket(),
+        let locking = handle.locking.get_or_init(|| {
+            Box::new(Locking { fs: self.this.clone(), file, ticket: self.advisory.next_ticket() })
         });
-        let add = |table: &mut Table, quota: &mut Quota| table.add(claim.clone(), locking.ticket, quota);
+        let add = |table: &mut Table, quota: &mut Quota| table.add(claim.clone(), locking.ticket(), quota);
         self.advisory.change(file, add).expect("nothing has been awaited since the table was seen")?;
         Ok(None)
     }

@@ -10,7 +10,6 @@ use allmend_env::{Bug, failpoint, planted};
 use allmend_format::FileId;
 use allmend_locks::Pin;
 
-use crate::advisory::Locking;
 use crate::inode::Shared;
 use crate::silent::restart_if_void;
 use crate::{Attr, Caller, Error, Fs, Presence, Result};
@@ -46,7 +45,15 @@ pub struct Handle {
     /// The same for the losses that the inode counts, which may be any node's.
     pub(super) losses_seen: Cell<u32>,
     /// Set once an advisory lock has been taken through this handle.
-    pub(crate) locking: OnceCell<Locking>,
+    pub(crate) locking: OnceCell<Box<dyn AdvisoryLocks>>,
+}
+
+/// The advisory locks that were taken through one handle. Dropping this ends them.
+pub(crate) trait AdvisoryLocks {
+    /// Tells them from those of other handles.
+    fn ticket(&self) -> u64;
+
+    fn end(&self);
 }
 
 impl Handle {

@@ -17,8 +17,8 @@ use allmend_locks::{Guard, Mode};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::data::{Consulted, Question};
 use crate::inode::Shared;
-use crate::names::{Consulted, Question};
 use crate::{Error, Fs, Lock, Result, peers};
 
 /// How often a question is put, or worked on, before the lock is left to settle it.

@@ -11,7 +11,9 @@ mod loss;
 mod mapper;
 mod mapping;
 mod prefetched;
+mod presence;
 mod punch;
+mod question;
 mod read;
 mod resize;
 mod running;
@@ -26,9 +28,11 @@ use allmend_format::BLOCK_BYTES;
 
 pub(crate) use buffer::Buffered;
 pub use handle::Handle;
-pub(crate) use handle::OpenFile;
+pub(crate) use handle::{AdvisoryLocks, OpenFile};
 pub(crate) use mapper::Read;
 pub(crate) use prefetched::Prefetched;
+pub use presence::Presence;
+pub(crate) use question::{Consulted, Question};
 pub use size_notice::Growth;
 
 use crate::inode::{Buffer, overlay};

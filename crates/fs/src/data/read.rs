@@ -11,9 +11,9 @@ use futures::future::try_join_all;
 
 use super::size_notice::Growth;
 use super::{BLOCK, Read, blocks_of, overlay};
+use crate::data::Consulted;
 use crate::inode::Shared;
 use crate::inode::tree::Tree;
-use crate::names::Consulted;
 use crate::silent::restart_if_void;
 use crate::{Error, Fs, Handle, Result, Seek};
 

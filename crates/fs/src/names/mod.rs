@@ -27,8 +27,7 @@ use crate::inode::{Exclusive, Namespace};
 use crate::{Fs, Result};
 
 pub use make::LINKS_MAX;
-pub use moves::{Place, Presence};
-pub(crate) use owner::{Consulted, Question};
+pub use moves::Place;
 
 /// What a node knows of directories, besides the inodes whose locks it has.
 #[derive(Default)]

@@ -8,15 +8,14 @@
 //!
 //! They are told beforehand too, and if the mover dies before it has told them more, they look for themselves.
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::{Channel, Standing, View};
 use allmend_env::{failpoint, reached, sleep, spawn, timeout};
 use allmend_format::{FileId, NodeId, Protocols};
-use allmend_locks::{Mode, Pin};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -56,47 +55,7 @@ pub(crate) struct Moves {
     intentions: RefCell<FxHashMap<NodeId, VecDeque<FileId>>>,
 }
 
-/// While this lives, whoever moves its directory waits for this node to follow.
-pub struct Presence {
-    fs: Weak<Fs>,
-    pin: OnceCell<Pin>,
-}
-
-impl Presence {
-    pub(crate) fn new(fs: &Fs, pin: Pin) -> Self {
-        Self { fs: fs.this.clone(), pin: pin.into() }
-    }
-}
-
-impl Drop for Presence {
-    fn drop(&mut self) {
-        if let Some((fs, pin)) = self.fs.upgrade().zip(self.pin.get()) {
-            fs.locks.forget(pin.key());
-        }
-    }
-}
-
 impl Fs {
-    /// Starts to register this node as present in `dir`, unless it counts as that anyway. Until that is done it hears
-    /// of moves all the same, but is not waited for.
-    pub fn be_present_in(&self, dir: FileId) -> Option<Rc<Presence>> {
-        if dir.creator() == Some(self.cluster.me()) {
-            return None;
-        }
-        let presence = Rc::new(Presence { fs: self.this.clone(), pin: OnceCell::new() });
-        let (fs, wanted) = (self.this.upgrade()?, Rc::downgrade(&presence));
-        spawn(async move {
-            let (_turn, key) = (fs.background_turn()?, Lock::Presence(dir.block()).key());
-            let guard = fs.take_lock(key, Mode::Shared).await.ok()?;
-            match wanted.upgrade() {
-                Some(presence) => _ = presence.pin.set(guard.pin()),
-                None => fs.locks.forget(key),
-            }
-            Some(())
-        });
-        Some(presence)
-    }
-
     /// Tells the other nodes that this one is about to move `dir`.
     pub async fn intend_move(&self, dir: FileId) {
         if !self.locks.is_unheard_of(Lock::File(dir).key()) {

@@ -18,7 +18,7 @@ use allmend_locks::{Guard, Mode, Pin};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use super::{Consulted, Question};
+use crate::data::{Consulted, Question};
 use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Inode, KnownNames, Provisional, Shared};
 use crate::silent::restart_if_void;

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::U64;
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::{Consulted, Question};
+use crate::data::{Consulted, Question};
 use crate::inode::tree::Tree;
 use crate::inode::{Provisional, Shared};
 use crate::names::list::list_locked;

@@ -37,7 +37,6 @@ pub(super) use forward::Call;
 pub(super) use listing::Listings;
 pub(super) use pending_request::PendingRequests;
 pub(super) use receipt::{CallId, Lanes};
-pub(crate) use route::{Consulted, Question};
 pub(super) use route::{Reach, Routes, TRIES_MAX};
 
 impl crate::Fs {

@@ -27,7 +27,7 @@ use allmend_format::{Damage, FileId};
 use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
-use super::Question;
+use crate::data::Question;
 use crate::inode::tree::Tree;
 use crate::inode::txn::{Edit, Fate};
 use crate::inode::{Exclusive, Shared, now};

@@ -14,7 +14,7 @@ use allmend_locks::{Mode, Pin};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use super::Question;
+use crate::data::Question;
 use crate::inode::Shared;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;

@@ -10,20 +10,19 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::{Blockage, Channel};
+use allmend_cluster::Blockage;
 use allmend_env::{self as env, Instant};
 use allmend_format::{FileId, NodeId};
-use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode};
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::access::Describe;
 use super::ownership::LULL;
 use super::pending_request::Reading;
-use crate::inode::{Inode, Provisional, Shared};
+use crate::data::{Consulted, Question};
+use crate::inode::{Inode, Provisional};
 use crate::silent::restart_if_void;
 use crate::{Fs, Lock, Result};
 
@@ -136,39 +135,6 @@ impl Routes {
 pub enum Reach {
     Here(Guard),
     There(NodeId),
-}
-
-/// Something to read from a directory or a mapped file, on whichever node has its lock.
-pub(crate) trait Question: Serialize {
-    const CHANNEL: Channel;
-    type Answer: Serialize + DeserializeOwned;
-
-    /// Reads the answer from `dir`, on the node that has it locked.
-    async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer>;
-
-    /// Whether the answer could change when what is prepared in `dir` is resolved. Unless a question reads entries,
-    /// a fallback among them is nothing to it.
-    async fn is_in_doubt(&self, _: &Fs, dir: &Shared) -> Result<bool> {
-        Ok(dir.has_prepared_link())
-    }
-
-    /// The bytes of a mapped file to which a store would change the answer.
-    fn shows_stores_to(&self) -> std::ops::Range<u64> {
-        0..0
-    }
-
-    /// The last transaction that can have changed the answer.
-    fn last_change(&self, _: &Fs, dir: &Inode) -> Lsn {
-        dir.last_change.get()
-    }
-}
-
-/// The two ways in which a directory can be read.
-pub(crate) enum Consulted<A> {
-    /// Under its lock, which is here. The question has not been put yet.
-    Here(Shared),
-    /// By its owner.
-    There(A),
 }
 
 impl Fs {
