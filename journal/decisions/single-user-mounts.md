@@ -17,7 +17,7 @@ an ordinary user's, one in a container without `CAP_SYS_PTRACE` or `CAP_DAC_READ
 
 ## How
 
-`callers/audience.rs` decides, and the kernel enforces it: the mount lacks `allow_other`. That costs nothing per request.
+`mountpoint/audience.rs` decides, and the kernel enforces it: the mount lacks `allow_other`. That costs nothing per request.
 
 A PID namespace is no reason for that, since a node and its jobs often share a container. A caller from outside shows as thread 0, and the node refuses it unless it has the node's own user id: one comparison for each request.
 Requests on an open file pass. They must, since write-backs and releases name no sender, and the kernel's own rule lets them pass too.

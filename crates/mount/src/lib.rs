@@ -15,7 +15,7 @@ mod session;
 mod threads;
 mod watchdog;
 
-pub use callers::audience::single_user_notice;
+pub use mountpoint::audience::single_user_notice;
 pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_if_empty};
 pub use session::{Ending, Session};
 

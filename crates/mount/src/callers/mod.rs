@@ -1,6 +1,5 @@
 //! What `/proc` shows of the programs that call: their credentials, their state and their system calls.
 
-pub mod audience;
 pub mod descriptors;
 pub mod dialects;
 pub mod priority;

@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 pub mod apart;
+pub mod board;
 pub mod notifier;
 pub mod own_calls;
 pub mod probe;
@@ -36,12 +37,12 @@ use zerocopy::{FromBytes, IntoBytes};
 use crate::callers::priority::{LOAN, Loan};
 use crate::callers::procfs::{self, Procfs};
 use crate::callers::{purposes, syscall, writers};
+use crate::device::board::{Board, List};
 use crate::device::notifier::Notifier;
 use crate::device::own_calls::OwnCalls;
 use crate::device::timeouts::Timeouts;
 use crate::mountpoint::{Connection, Mountpoint};
 use crate::threads::spawn_blocking;
-use crate::watchdog::board::{Board, List};
 
 /// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
 const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);

@@ -18,7 +18,7 @@ use rustix::process::{getegid, geteuid};
 
 use super::backing::with_block_device;
 use crate::Options;
-use crate::callers::audience::serves_others;
+use crate::mountpoint::audience::serves_others;
 
 /// The kernel's two types of FUSE mount.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -10,8 +10,6 @@ use std::os::unix::fs::MetadataExt;
 use rustix::process::{getegid, geteuid};
 use rustix::thread::{CapabilitySet, capabilities};
 
-use super::procfs::read;
-
 /// The inode number of the user namespace that has every user (`PROC_USER_INIT_INO`).
 const FIRST_USER_NAMESPACE: u64 = 0xefff_fffd;
 
@@ -48,5 +46,7 @@ fn lacking() -> Vec<&'static str> {
     }
     let held = capabilities(None).map_or(CapabilitySet::empty(), |sets| sets.effective);
     let missing = CAPABILITIES.into_iter().filter(|(it, _)| !held.contains(*it)).map(|(_, name)| name);
-    missing.chain(read(1, "status").is_none().then_some("a /proc that shows every process")).collect()
+    missing
+        .chain(std::fs::read("/proc/1/status").is_err().then_some("a /proc that shows every process"))
+        .collect()
 }

@@ -1,8 +1,10 @@
 //! The device number of a mount, and the names that the kernel derives from it.
 
-use std::fmt;
+use std::os::fd::OwnedFd;
+use std::{fmt, io};
 
-use rustix::fs::Statx;
+use rustix::fs::{Mode, OFlags, Statx};
+use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
 /// Tells one FUSE connection from all others, for as long as the kernel keeps its file system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -39,4 +41,18 @@ impl fmt::Display for Connection {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{}:{}", self.major, self.minor)
     }
+}
+
+/// The file in `fusectl` that ends the `connection` when it is written to.
+pub fn open_abort_file(connection: Connection) -> io::Result<OwnedFd> {
+    let flags = OFlags::WRONLY | OFlags::CLOEXEC;
+    let path = format!("{}/abort", connection.control_number());
+    if let Ok(file) = rustix::fs::open(format!("/sys/fs/fuse/connections/{path}"), flags, Mode::empty()) {
+        return Ok(file);
+    }
+    // Containers seldom have the control file system mounted; this instance is attached nowhere.
+    let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
+    fsconfig_create(&context)?;
+    let root = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
+    Ok(rustix::fs::openat(root, path, flags, Mode::empty())?)
 }

@@ -6,6 +6,7 @@
 //! when its node leaves goes only if the directory can be [sealed](crate::mountpoint::seal).
 
 mod attaching;
+pub mod audience;
 mod backing;
 mod connection;
 pub mod forced;
@@ -24,11 +25,10 @@ use rustix::process::geteuid;
 pub use self::attaching::{Kind, mount_nowhere};
 use self::attaching::{mount, mount_beneath, unmount, unmount_unless_busy};
 pub use self::backing::hold_namespace;
-pub use self::connection::Connection;
+pub use self::connection::{Connection, open_abort_file};
 pub use self::table::{Mount, MountTable};
 use crate::Options;
 use crate::mountpoint::seal::{seal, seal_while, unseal};
-use crate::watchdog::open_abort_file;
 
 /// How long the kernel may take to free a file system that has been unmounted.
 const FREEING_MAX: std::time::Duration = std::time::Duration::from_secs(5);

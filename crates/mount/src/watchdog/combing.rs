@@ -11,7 +11,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
-use crate::watchdog::board::SharedMemory;
+use crate::device::board::SharedMemory;
 
 /// A range has 16 to the power of its level in pages, and is aligned to that.
 const LEVEL_BITS: u32 = 4;

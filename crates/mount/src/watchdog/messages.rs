@@ -17,7 +17,7 @@ use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::watchdog::board::SharedMemory;
+use crate::device::board::SharedMemory;
 
 /// The node's device.
 #[derive(Clone, Copy)]

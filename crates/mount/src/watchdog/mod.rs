@@ -16,7 +16,6 @@
 
 #![allow(unsafe_code)]
 
-pub mod board;
 mod combing;
 pub mod gate;
 mod messages;
@@ -31,14 +30,12 @@ use std::rc::Rc;
 use allmend_cluster::{Cluster, Timing};
 use allmend_env::random;
 use allmend_format::slot::WatchdogContact;
-use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
-use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 use rustix::process::{Pid, WaitOptions};
 
 use crate::Options;
-use crate::mountpoint::Connection;
-use crate::watchdog::board::Board;
+use crate::device::board::Board;
+use crate::mountpoint::{Connection, open_abort_file};
 use crate::watchdog::gate::Gate;
 use crate::watchdog::messages::Messenger;
 use crate::watchdog::process::Watch;
@@ -117,17 +114,4 @@ fn listen(cluster: &Cluster) -> io::Result<(TcpListener, WatchdogContact)> {
     let contact =
         WatchdogContact { address: listener.local_addr()?, token: std::array::from_fn(|_| random() as u8) };
     Ok((listener, contact))
-}
-
-pub(crate) fn open_abort_file(connection: Connection) -> io::Result<OwnedFd> {
-    let flags = OFlags::WRONLY | OFlags::CLOEXEC;
-    let path = format!("{}/abort", connection.control_number());
-    if let Ok(file) = rustix::fs::open(format!("/sys/fs/fuse/connections/{path}"), flags, Mode::empty()) {
-        return Ok(file);
-    }
-    // Containers seldom have the control file system mounted; this instance is attached nowhere.
-    let context = fsopen("fusectl", FsOpenFlags::FSOPEN_CLOEXEC)?;
-    fsconfig_create(&context)?;
-    let root = fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, MountAttrFlags::empty())?;
-    Ok(rustix::fs::openat(root, path, flags, Mode::empty())?)
 }

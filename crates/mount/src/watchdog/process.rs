@@ -18,7 +18,7 @@ use allmend_fuse::WAIT_FOR_UNSEEN;
 use allmend_fuse::protocol::abi::NodeId;
 
 use crate::callers::procfs::block_until_run;
-use crate::watchdog::board::{List, Notices, SharedMemory};
+use crate::device::board::{List, Notices, SharedMemory};
 use crate::watchdog::combing::comb;
 use crate::watchdog::gate::Gate;
 use crate::watchdog::messages::Messenger;

@@ -1,4 +1,4 @@
-//! Working through the files on the [board](crate::watchdog::board), though the work on any one may block.
+//! Working through the files on the [board](crate::device::board), though the work on any one may block.
 //!
 //! A page that is dirty, or locked by an unanswered request, blocks whoever drops it until the node answers or the
 //! connection ends. So children do the work, and one that stays at a file gets a successor, who starts at the next.
@@ -16,7 +16,7 @@ use allmend_env::{Instant, now};
 use allmend_fuse::protocol::abi::NodeId;
 
 use crate::callers::procfs::is_runnable;
-use crate::watchdog::board::{List, Notices, SharedMemory};
+use crate::device::board::{List, Notices, SharedMemory};
 
 /// How often a sweep is to be [advanced](Sweep::advance).
 pub const STEP: Duration = Duration::from_millis(5);
@@ -191,7 +191,7 @@ mod tests {
     use std::thread::sleep;
 
     use super::*;
-    use crate::watchdog::board::Board;
+    use crate::device::board::Board;
 
     /// Sweeps so many `files`. The `work` and the `watcher`, which is called at each step, share a counter.
     fn sweep(files: u64, work: fn(NodeId, &AtomicU64) -> bool, watcher: impl Fn(&Sweep, &AtomicU64)) -> u64 {
