@@ -24,6 +24,9 @@ When the disk gets well, the stated length runs down with the lease that is left
 The first fix let a fill go without a lease once the heartbeats had outlasted it for 15 s, or after 16 tries and as long a time, since a node that is slow by itself has been fenced by then.
 At first only the tries counted, and at `--fence-after 20s` such a node used them up before it was fenced. Either way the bug stayed on a disk that was slow for everybody.
 
+At first every slow node lengthened its lease. One that lagged by itself, with 3 s for each command, was fenced after up to 28 s and then had 10 s of lease left, so its recovery took 38 s.
+The seeds of `a_node_that_stays_too_slow_for_a_lease…` missed that at first. A disk that is slow for everybody makes no suspects, so a node that has just been one now keeps the usual lease.
+
 To drop the page sooner only shortens the window, and the fault may then never get its page.
 
 `4eb8f01` was thought to ignore a new field in the heartbeat. It takes the sector for damaged, and so the node for silent. Nothing is stated until the feature `stated-leases` is active.

@@ -49,6 +49,7 @@ pub(crate) async fn declare_void(me: &Registrant, ward: NodeId, silence: &Silenc
 /// This is the only way back from being void, and the layers above have been told before it is taken.
 pub(crate) async fn clear_self(node: &Node) -> Result<()> {
     let Node { me, id, is_leaving, on_void, .. } = node;
+    me.terms.note_suspicion();
     let was_void = Cell::new(false);
     let clear = |roster: &mut Roster| {
         if roster.state(*id) == Some(State::Void) {

@@ -32,6 +32,8 @@ pub(crate) const LONGEST: Terms =
 pub(crate) struct OwnTerms {
     /// How long the last heartbeats took, newest first.
     latencies: Cell<[Duration; LATENCIES]>,
+    /// For how many more heartbeats they count for nothing.
+    beats_in_doubt: Cell<usize>,
     /// The latest end of any lease that a heartbeat has been sent for.
     lease_until: Cell<Instant>,
     /// How long it would take to drop the kernel's pages now.
@@ -47,7 +49,8 @@ pub(crate) struct OwnTerms {
 impl OwnTerms {
     /// The terms of a heartbeat that is being `sent`, and the end of the lease that it will give.
     pub fn state(&self, sent: Instant) -> (Terms, Instant) {
-        let mut latencies = self.latencies.get();
+        let mut latencies =
+            if self.beats_in_doubt.get() > 0 { Default::default() } else { self.latencies.get() };
         latencies.sort();
         // The worst is left out, since a single stall says nothing of the next heartbeat.
         let length = (latencies[LATENCIES - 2] * LEASE_PER_LATENCY).clamp(Timing::LEASE, Timing::LEASE_MAX);
@@ -68,8 +71,15 @@ impl OwnTerms {
         latencies.rotate_right(1);
         latencies[0] = took;
         self.latencies.set(latencies);
+        self.beats_in_doubt.update(|beats| beats.saturating_sub(1));
         self.stated_drop_ms.set(terms.drop_ms);
         self.confirmation.notify_waiters();
+    }
+
+    /// Notes that this node is a suspect. The disk is then faster for the others, so a longer lease would only make them wait
+    /// for a node that lags.
+    pub fn note_suspicion(&self) {
+        self.beats_in_doubt.set(LATENCIES);
     }
 
     pub fn drop_time(&self) -> Duration {
