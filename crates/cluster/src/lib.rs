@@ -23,7 +23,7 @@ mod view;
 
 pub use admin::check_disk::{Room, check_can_fence, prove_can_fence, read_claims, run_trials};
 pub use admin::exclusive::Exclusive;
-pub use admin::mend::{Mended, Mending, unwritable_sectors};
+pub use admin::mend::{Mended, Mending};
 pub use admin::mkfs::{check_nobody_beats, format_disk, take_blank_disk};
 pub use admin::mounted::check_nobody_lives;
 pub use admin::status::{SlotState, SlotStatus, Status, status};
@@ -40,6 +40,7 @@ pub use sectors::read_errors::{
 };
 pub use sectors::remap::RemappedDisk;
 pub use sectors::slots::damaged_slots;
+pub use sectors::write_errors::unwritable_sectors;
 pub use stats::Stats;
 pub use view::{Member, Standing, View};
 

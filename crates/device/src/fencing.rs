@@ -15,8 +15,8 @@ pub struct Witness {
     pub testify: Box<Testify>,
     /// For an owner that keeps writing the sector: a number for its last write that is known to be durable.
     pub durable: Cell<u64>,
-    /// Whether a fence shows there before the key is touched. If it shows none, a key that the array has lost may be
-    /// registered again.
+    /// A fence shows in at least one witness of this kind before the key is touched. If they all show none, read
+    /// in the order in which they were heeded, a key that the array has lost may be registered again.
     pub precedes_preemption: bool,
     /// Whether it lies apart from the heartbeats, where the disk may be far slower. It then holds up only plain writes,
     /// so that the heartbeats, which are compare-and-writes, go on.

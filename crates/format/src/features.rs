@@ -33,6 +33,8 @@ pub enum Feature {
     StatedLeases,
     /// A node marks its control sector while it waits out the writes of a lost path.
     DrainMarks,
+    /// Everybody looks for its fence in the view and the superblock too, so no one sector must be able to show it.
+    SectorBypass,
 }
 
 /// What there is to know of a [`Feature`].
@@ -50,7 +52,7 @@ pub struct About {
 
 impl Feature {
     /// Those that this program knows.
-    pub const ALL: &[Self] = &[Self::StatedLeases, Self::DrainMarks];
+    pub const ALL: &[Self] = &[Self::StatedLeases, Self::DrainMarks, Self::SectorBypass];
 
     /// Its name, its gain and its numbers.
     pub const fn about(self) -> About {
@@ -64,6 +66,12 @@ impl Feature {
             Self::DrainMarks => {
                 ("drain-marks", 8, 9, "no write that a lost controller holds can land after its node's fence")
             }
+            Self::SectorBypass => (
+                "sector-bypass",
+                9,
+                9,
+                "a control sector that cannot be written stops no recovery, and a view no repair",
+            ),
         };
         About { name, gain, protocol, bit }
     }

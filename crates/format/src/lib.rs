@@ -5,6 +5,7 @@
 //! little-endian. `docs/format.md` draws the layouts.
 
 mod block;
+pub mod bypass;
 mod delta;
 mod features;
 mod geometry;

@@ -1,7 +1,8 @@
-//! Coordinating sectors that a repair has moved, because the disk could not read them even once rewritten.
+//! Coordinating sectors that a repair has moved, because the disk could not write them, or read them once rewritten.
 //!
 //! The table of bad sectors cannot cover these: it is one of them, and it rests on the view. So the superblock
-//! lists them. The list changes only while everybody is fenced, and so no node need ever read it again.
+//! lists them. The list changes only while everybody is fenced, so a node reads it again only to see whether
+//! it is among those: in its old place, a sector would say for ever that it is not.
 //!
 //! Nothing can point away from the superblock's own sector, so its stand-in has a fixed place. It is read whenever
 //! sector 0 cannot be. Both are always written, since sector 0 may read again.

@@ -9,17 +9,18 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::bypass::{BYPASSES_MAX, Bypass};
 use crate::slot::{Control, ReservationKey};
 use crate::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock};
 
 /// The most changes that the head holds.
 pub const CHANGES_MAX: usize = 48;
 
-/// The most lingering nodes that it lists.
+/// The most lingering nodes that it lists. Each is an item of at most eight bytes, and bypasses share that room.
 pub const LINGERING_MAX: usize = 48;
 
-/// The most of both together. Neither takes more than eight bytes.
-const ITEMS_MAX: usize = 54;
+/// The most items in all, the changes included.
+const ITEMS_MAX: usize = 53;
 
 /// How many slots one page describes.
 pub const PAGE_SLOTS: usize = 64;
@@ -99,12 +100,23 @@ pub struct Head {
     pub changes: Vec<(Slot, Entry)>,
     /// The fenced nodes whose kernels may still show pages of files. Only `Feature::StatedLeases` allows any.
     pub lingering: Vec<NodeId>,
+    /// What control sectors would say if the disk could write them.
+    pub bypasses: Vec<Bypass>,
 }
 
 impl Head {
-    /// How many changes fit beside the lingering nodes.
+    /// How many changes fit beside the lingering nodes and the bypasses.
     pub fn room_for_changes(&self) -> usize {
-        CHANGES_MAX.min(ITEMS_MAX.saturating_sub(self.lingering.len()))
+        CHANGES_MAX.min(ITEMS_MAX.saturating_sub(self.extras()))
+    }
+
+    /// Whether lingering nodes and bypasses may take so many more `items`. A lingering node takes one.
+    pub fn has_room_for(&self, items: usize) -> bool {
+        self.extras() + items <= LINGERING_MAX
+    }
+
+    fn extras(&self) -> usize {
+        self.lingering.len() + self.bypasses.iter().map(|bypass| bypass.stage.items()).sum::<usize>()
     }
 }
 
@@ -114,7 +126,9 @@ impl InSector for Head {
     fn is_sound(&self) -> bool {
         self.number < u64::MAX
             && self.exclusive != Some(ReservationKey(0))
-            && self.lingering.len() <= LINGERING_MAX
+            && self.has_room_for(0)
+            && self.bypasses.len() <= BYPASSES_MAX
+            && self.bypasses.iter().all(Bypass::is_sound)
             && self.lingering.iter().all(|node| node.slot.0 < SLOTS_MAX)
             && self.changes.len() <= self.room_for_changes()
             && self.changes.iter().all(|(slot, _)| slot.0 < SLOTS_MAX)
@@ -150,8 +164,17 @@ pub struct Roster {
 impl Roster {
     /// The view of a new volume.
     pub fn empty(superblock: &Superblock, sentinel: ReservationKey) -> Self {
-        let (changes, lingering) = Default::default();
-        let head = Head { number: 0, sentinel, exclusive: None, survey: None, folded: 0, changes, lingering };
+        let (changes, lingering, bypasses) = Default::default();
+        let head = Head {
+            number: 0,
+            sentinel,
+            exclusive: None,
+            survey: None,
+            folded: 0,
+            changes,
+            lingering,
+            bypasses,
+        };
         Self { head, entries: vec![Entry::default(); superblock.slots_max.into()] }
     }
 
@@ -263,6 +286,8 @@ pub fn lobby_sector(superblock: &Superblock, key: ReservationKey) -> (u16, u64) 
 mod tests {
     use super::*;
     use crate::Plan;
+    use crate::bypass::Stage;
+    use crate::slot::Writer;
 
     fn superblock() -> Superblock {
         Superblock::plan(1 << 40, Plan { slots: Some(SLOTS_MAX), journal_bytes: None }, || 1).unwrap()
@@ -277,6 +302,11 @@ mod tests {
         let (superblock, key) = (superblock(), ReservationKey(u64::MAX));
         let entry = Entry { generation: u32::MAX, state: State::Expired };
         let number = u64::MAX - 1;
+        let node = NodeId { slot: Slot(SLOTS_MAX - 1), generation: u32::MAX };
+        let recoverer = Some(Writer { key, node: Some(node) });
+        for stage in [Stage::Tenant { fenced: true, recoverer }, Stage::Over] {
+            postcard::to_slice(&Bypass { node, stage }, &mut vec![0; 8 * stage.items()]).unwrap();
+        }
         let changes = vec![(Slot(SLOTS_MAX - 1), entry); CHANGES_MAX];
         let head = Head {
             number,
@@ -285,10 +315,8 @@ mod tests {
             survey: Some(number),
             folded: number,
             changes,
-            lingering: vec![
-                NodeId { slot: Slot(SLOTS_MAX - 1), generation: u32::MAX };
-                ITEMS_MAX - CHANGES_MAX
-            ],
+            lingering: vec![node; ITEMS_MAX - CHANGES_MAX],
+            bypasses: Vec::new(),
         };
         let roster = Roster { head, entries: vec![entry; SLOTS_MAX.into()] };
         assert_eq!(Roster::decode(&sectors(&roster, &roster), &superblock), Some(roster));

@@ -97,20 +97,20 @@ impl Session {
         Ok(Testimony::Unclear)
     }
 
-    /// Whether some witness, read on `path`, proves that nobody has begun to fence this node.
+    /// Whether the witnesses, read on `path`, prove that nobody has begun to fence this node.
     pub async fn is_unfenced(&self, path: &Path) -> Result<bool> {
         self.shows_no_fence(Some(path)).await
     }
 
     async fn shows_no_fence(&self, path: Option<&Path>) -> Result<bool> {
-        for witness in self.witnesses() {
-            if witness.upgrade().is_some_and(|witness| witness.precedes_preemption)
-                && self.hear(path, &witness).await? == Testimony::Unfenced
-            {
-                return Ok(true);
+        let mut witnesses = self.witnesses();
+        witnesses.retain(|witness| witness.upgrade().is_some_and(|it| it.precedes_preemption));
+        for witness in &witnesses {
+            if self.hear(path, witness).await? != Testimony::Unfenced {
+                return Ok(false);
             }
         }
-        Ok(false)
+        Ok(!witnesses.is_empty())
     }
 
     /// Fences this session from within, if a witness tells of a fence.

@@ -4,9 +4,7 @@
 //! each other. The holder has no slot, so it writes its heartbeat in the *lobby*. If it dies, the next
 //! process that wants the volume fences it.
 
-use std::rc::Rc;
-
-use allmend_device::{Disk, Witness};
+use allmend_device::Disk;
 use allmend_env::{failpoint, reached};
 use allmend_format::slot::{ReservationKey, Writer};
 use allmend_format::view::Roster;
@@ -18,7 +16,7 @@ use crate::admin::mkfs;
 use crate::admin::mounted::refuse_if_alive;
 use crate::liveness::registrant::{Registrant, Running};
 use crate::liveness::silence::{Silence, find_dead};
-use crate::liveness::witness;
+use crate::liveness::witness::{self, Witnesses};
 use crate::recovery::fence::{fence, fence_all_but, fence_key};
 use crate::recovery::recover;
 use crate::{Error, Replay, Result, Timing};
@@ -31,7 +29,7 @@ pub struct Exclusive {
     dead: Vec<(NodeId, Silence)>,
     mended: Vec<Mended>,
     reserved_again: bool,
-    witness: Option<Rc<Witness>>,
+    witness: Option<Witnesses>,
 }
 
 impl Exclusive {
@@ -106,7 +104,7 @@ impl Exclusive {
 
 /// Marks the volume as taken and fences everybody else. Returns the nodes that died with it mounted, and
 /// whether the reservation had to be taken again.
-async fn take(me: &Registrant, witness: &mut Option<Rc<Witness>>) -> Result<(Vec<(NodeId, Silence)>, bool)> {
+async fn take(me: &Registrant, witness: &mut Option<Witnesses>) -> Result<(Vec<(NodeId, Silence)>, bool)> {
     me.agreed_controls().await?;
     while me.views.roster().head.exclusive != Some(me.key) {
         clear_if_abandoned(me).await?;

@@ -2,10 +2,10 @@
 //!
 //! Either says enough to rebuild the other: a slot's generation, and whether it has a journal to replay.
 //! While one is damaged nobody can be kept out in the usual way, so every registered key is fenced first.
-//! A view that reads and cannot be written is treated alike, and is rebuilt from itself.
+//! A sector that reads and cannot be written is treated alike, and is rebuilt from itself in another place.
 //!
-//! A sector in which somebody looks for his own fence is never moved while it reads. He may only be paused, and in its
-//! old place it would tell him for ever that he may register again.
+//! Whoever looks for his own fence in such a sector may only be paused, and in its old place it would tell him for ever
+//! that he may write. So it is moved only on a volume with `Feature::SectorBypass`, where he reads the superblock too.
 
 use std::time::UNIX_EPOCH;
 
@@ -13,9 +13,8 @@ use allmend_device::{Disk, Swap};
 use allmend_env::wall_clock;
 use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
 use allmend_format::view::{Entry, Head, Roster, State};
-use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
+use allmend_format::{Feature, InSector, SECTOR_BYTES, Slot, Superblock};
 use bytes::Bytes;
-use futures::future::try_join_all;
 
 use crate::admin::mkfs;
 use crate::admin::mounted::refuse_if_anybody_lives;
@@ -23,6 +22,7 @@ use crate::liveness::registrant::withdraw;
 use crate::membership::full_table::register_among_the_dead;
 use crate::recovery::fence::fence_all_but;
 use crate::sectors::slots::{self, Reading};
+use crate::sectors::write_errors::unwritable_sectors;
 use crate::view::store;
 use crate::{Error, Exclusive, READ_PATIENCE, Result, Timing, read_sectors};
 
@@ -43,6 +43,8 @@ pub struct Mending {
     damaged: Option<Examined>,
     /// Where those of the view's sectors are that can be read and not written, and may be moved.
     unwritable: Vec<u64>,
+    /// The slots whose control sectors are so.
+    unwritable_slots: Vec<Slot>,
     /// The control sectors from before nobody was last found alive. Every mount changes one.
     tenancies: Bytes,
 }
@@ -54,12 +56,29 @@ impl Mending {
     /// Registers `disk` and looks for damage. If there is any, it fails if a node lives. It changes nothing.
     pub async fn begin(disk: &Disk, superblock: &Superblock) -> Result<Self> {
         let key = register_among_the_dead(disk, superblock, Timing::default()).await?;
-        let mut mending =
-            Self { disk: disk.clone(), key, damaged: None, unwritable: Vec::new(), tenancies: Bytes::new() };
+        let mut mending = Self {
+            disk: disk.clone(),
+            key,
+            damaged: None,
+            unwritable: Vec::new(),
+            unwritable_slots: Vec::new(),
+            tenancies: Bytes::new(),
+        };
         let look = async {
             let (roster, controls) = examine(disk, superblock).await?;
             mending.unwritable = unwritable_in_view(disk, superblock).await?;
+            if superblock.features.is_active(Feature::SectorBypass) {
+                let in_use =
+                    controls.iter().filter(|(slot, control)| must_be_written(&roster, *slot, control));
+                let offsets = Vec::from_iter(in_use.map(|(slot, _)| superblock.control_offset(*slot)));
+                let bad = unwritable_sectors(disk, &offsets).await?;
+                mending.unwritable_slots = superblock
+                    .possible_slots()
+                    .filter(|slot| bad.contains(&superblock.control_offset(*slot)))
+                    .collect();
+            }
             if !mending.unwritable.is_empty()
+                || !mending.unwritable_slots.is_empty()
                 || roster.is_none()
                 || controls.iter().any(|(_, control)| control.is_none())
             {
@@ -100,7 +119,9 @@ impl Mending {
     /// What [`Self::finish`] will rebuild.
     pub fn plan(&self) -> Vec<Mended> {
         let Some((roster, controls)) = &self.damaged else { return Vec::new() };
-        let controls = controls.iter().filter(|(_, control)| control.is_none());
+        let controls = controls
+            .iter()
+            .filter(|(slot, control)| control.is_none() || self.unwritable_slots.contains(slot));
         controls
             .map(|(slot, _)| Mended::Control(*slot))
             .chain((roster.is_none() || !self.unwritable.is_empty()).then_some(Mended::View))
@@ -114,47 +135,43 @@ impl Mending {
             Mended::View => store::offsets(superblock),
         };
         let offsets = Vec::from_iter(self.plan().into_iter().flat_map(places));
-        let unreadable = read_sectors(&self.disk, &offsets, Default::default()).await?.unreadable;
-        let is_bad = |offset: &u64| unreadable.contains(offset) || self.unwritable.contains(offset);
-        Ok(offsets.into_iter().filter(is_bad).collect())
+        let mut bad = read_sectors(&self.disk, &offsets, Default::default()).await?.unreadable;
+        bad.extend(&self.unwritable);
+        bad.extend(self.unwritable_slots.iter().map(|slot| superblock.control_offset(*slot)));
+        Ok(offsets.into_iter().filter(|offset| bad.contains(offset)).collect())
     }
 
     /// Rebuilds that, where `superblock` now has it, and takes the volume. It comes after [`Self::fence`].
     pub async fn finish(self, superblock: &Superblock) -> Result<Exclusive> {
         let mended = self.plan();
         if let Some(examined) = self.damaged {
+            if !self.unwritable_slots.is_empty() {
+                // Until the move those tenants could find no note, and may have registered again.
+                fence_all_but(&self.disk, &[self.key]).await?;
+            }
             rebuild(&self.disk, superblock, self.key, examined).await?;
         }
         Exclusive::take_as(&self.disk, superblock, self.key, mended).await
     }
 }
 
-/// Those of the sectors at `offsets` that the disk reads and will not write. Each is swapped for itself, so this changes
-/// nothing, even on a mounted volume.
-pub async fn unwritable_sectors(disk: &Disk, offsets: &[u64]) -> Result<Vec<u64>> {
-    let read = read_sectors(disk, offsets, Default::default()).await?;
-    let probe =
-        async |(offset, sector): (&u64, &Sector)| match disk.compare_and_write(*offset, sector, sector).await
-        {
-            Err(allmend_device::Error::Medium(_)) => Ok(Some(*offset)),
-            Ok(_) | Err(allmend_device::Error::NoSpace) => Ok(None),
-            Err(error) => Err(error),
-        };
-    let sectors = offsets.iter().zip(read.bytes.as_chunks::<SECTOR_BYTES>().0);
-    let probes = sectors.filter(|(offset, _)| !read.unreadable.contains(offset)).map(probe);
-    Ok(try_join_all(probes).await?.into_iter().flatten().collect())
-}
-
-/// The view's sectors that cannot be written. A head that gives the volume to a tool is left out: that tool goes by it.
+/// The view's sectors that cannot be written. A head that gives the volume to a tool is left out if that tool may go by
+/// nothing else.
 async fn unwritable_in_view(disk: &Disk, superblock: &Superblock) -> Result<Vec<u64>> {
     let mut unwritable = unwritable_sectors(disk, &store::offsets(superblock)).await?;
     let offset = superblock.view_offset(0);
-    if unwritable.contains(&offset) {
+    if unwritable.contains(&offset) && !superblock.features.is_active(Feature::SectorBypass) {
         let sector = disk.read(offset, SECTOR_BYTES).await?;
         let head = sector.first_chunk().and_then(|it| Head::decode(it, superblock.volume, 0));
         unwritable.retain(|it| *it != offset || head.as_ref().is_none_or(|head| head.exclusive.is_none()));
     }
     Ok(unwritable)
+}
+
+/// Whether a new view needs the control sector of `slot` to change. That of a free slot can stay as it is.
+fn must_be_written(roster: &Option<Roster>, slot: Slot, control: &Option<Control>) -> bool {
+    let mut bypasses = roster.iter().flat_map(|roster| &roster.head.bypasses);
+    control.as_ref().is_none_or(|control| control.tenant.is_some()) || bypasses.any(|it| it.node.slot == slot)
 }
 
 /// Leaves a fencer's note in each slot that is taken. A tenant that lost its key and found none might register again.
@@ -191,7 +208,7 @@ async fn rebuild(
     let age = wall_clock().duration_since(UNIX_EPOCH).unwrap_or_default();
     let mut roster = Roster::empty(superblock, key);
     for ((slot, control), entry) in controls.into_iter().zip(&mut roster.entries) {
-        let is_unchanged = control.as_ref().is_some_and(|control| control.tenant.is_none());
+        let is_unchanged = !must_be_written(&old, slot, &control);
         let mut control = match (control, &old) {
             (Some(control), _) => control,
             (None, None) => {
@@ -225,6 +242,9 @@ async fn examine(disk: &Disk, superblock: &Superblock) -> Result<Examined> {
         found => Some(found?.0),
     };
     let mut controls = slots::read_all(disk, superblock, READ_PATIENCE).await?;
+    if let Some(roster) = &roster {
+        controls = slots::with_bypasses(roster, controls);
+    }
     // Of the two, the view has the later generation, which is the safe one to go on from.
     for (entry, (_, control)) in roster.iter().flat_map(|roster| &roster.entries).zip(&mut controls) {
         control.take_if(|control| entry.contradicts(control));

@@ -111,6 +111,7 @@ pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
         controls = slots::read_all(disk, superblock, Duration::ZERO).await?;
     }
     let (roster, _) = store::read(disk, superblock, Reading::Hint, Duration::ZERO).await?;
+    let controls = slots::with_bypasses(&roster, controls);
     let keys = disk.read_keys().await?;
     let describe = |((slot, control), beats)| describe(slot, control, &roster, &keys, beats);
     // The volume may have grown since the caller read its superblock.

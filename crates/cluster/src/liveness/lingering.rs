@@ -14,7 +14,7 @@ use std::time::Duration;
 use allmend_env::{Instant, net, now, reached, sleep, sleep_until, timeout};
 use allmend_format::NodeId;
 use allmend_format::slot::{Terms, WatchdogContact};
-use allmend_format::view::{LINGERING_MAX, Roster};
+use allmend_format::view::Roster;
 use tokio::io::AsyncReadExt;
 
 use crate::liveness::registrant::Registrant;
@@ -37,7 +37,7 @@ pub(crate) async fn begin(me: &Registrant, dead: NodeId, terms: Terms, seen: Ins
     let is_due =
         |roster: &Roster| now() < gone_at && !roster.is_over(dead) && !roster.head.lingering.contains(&dead);
     let list = |roster: &mut Roster| {
-        if is_due(roster) && roster.head.lingering.len() < LINGERING_MAX {
+        if is_due(roster) && roster.head.has_room_for(1) {
             roster.head.lingering.push(dead);
         }
     };

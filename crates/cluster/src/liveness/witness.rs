@@ -9,20 +9,28 @@ use std::rc::Rc;
 
 use allmend_device::{Testimony, Witness};
 use allmend_env::{Bug, planted, reached};
+use allmend_format::bypass::{Bypass, Stage};
 use allmend_format::slot::{Control, Heartbeat};
 use allmend_format::view::Head;
-use allmend_format::{InSector, NodeId, Sector};
+use allmend_format::{InSector, NodeId, Sector, Superblock};
 
 use crate::Stopped;
 use crate::liveness::registrant::Registrant;
 
-/// For the tenant of a slot. A fencer leaves its note there before it touches the key, so no fence is missed.
-pub(crate) fn of_tenancy(me: &Registrant, node: NodeId) -> Rc<Witness> {
-    let witness =
-        in_sector(me, me.superblock.control_offset(node.slot), node.slot.0, move |control: Control| {
-            control.is_unfenced(node)
-        });
-    heed(me, Witness { precedes_preemption: true, ..witness })
+/// Several sectors, any of which may be the only one to show a fence.
+pub(crate) type Witnesses = Vec<Rc<Witness>>;
+
+/// For the tenant of a slot. A fencer leaves its note before it touches the key, so no fence is missed. The note is in
+/// the control sector, or else in the view as a bypass, or else in the superblock as the move of one of those two.
+pub(crate) fn of_tenancy(me: &Registrant, node: NodeId) -> Witnesses {
+    let (head, control) = (me.superblock.view_offset(0), me.superblock.control_offset(node.slot));
+    // The view is read first, since a bypass goes once one of the others shows the fence.
+    let witnesses = [
+        in_sector(me, head, 0, move |head: Head| head.bypasses.iter().all(|bypass| bypass.node != node)),
+        in_sector(me, control, node.slot.0, move |control: Control| control.is_unfenced(node)),
+        unless_moved(me, vec![head, control]),
+    ];
+    witnesses.map(|witness| heed(me, Witness { precedes_preemption: true, ..witness })).into()
 }
 
 /// For the tenant of a slot too, which stops if its heartbeat has gone back. Its caches, its pools and its journal
@@ -57,22 +65,44 @@ pub(crate) fn of_heartbeat(me: &Rc<Registrant>, node: NodeId) -> Rc<Witness> {
 }
 
 /// For the holder of the slot lock of `dead`, which passes to another before that one replays.
-pub(crate) fn of_slot_lock(me: &Registrant, dead: NodeId) -> Rc<Witness> {
-    let key = me.key;
-    let witness =
-        in_sector(me, me.superblock.control_offset(dead.slot), dead.slot.0, move |control: Control| {
-            control
-                .tenant_if(dead)
-                .and_then(|tenant| tenant.recoverer)
-                .is_some_and(|holder| holder.key == key)
-        });
-    heed(me, witness)
+pub(crate) fn of_slot_lock(me: &Registrant, dead: NodeId) -> Witnesses {
+    let (key, head, control) =
+        (me.key, me.superblock.view_offset(0), me.superblock.control_offset(dead.slot));
+    let has_passed_on = move |bypass: &Bypass| match bypass.stage {
+        _ if bypass.node != dead => false,
+        Stage::Tenant { recoverer, .. } => recoverer.is_some_and(|holder| holder.key != key),
+        Stage::Over => true,
+    };
+    let is_listed = move |head: &Head| head.bypasses.iter().any(|bypass| bypass.node == dead);
+    let is_in_view = is_listed(&me.views.roster().head);
+    let stands_in_view =
+        move |head: Head| !head.bypasses.iter().any(has_passed_on) && (is_listed(&head) || !is_in_view);
+    let stands_in_sector = move |control: Control| {
+        control.tenant_if(dead).and_then(|tenant| tenant.recoverer).is_some_and(|holder| holder.key == key)
+    };
+    let in_control = (!is_in_view).then(|| in_sector(me, control, dead.slot.0, stands_in_sector));
+    let others = [in_sector(me, head, 0, stands_in_view), unless_moved(me, vec![head, control])];
+    others.into_iter().chain(in_control).map(|witness| heed(me, witness)).collect()
 }
 
 /// For one who has the volume to itself. Nobody mounts while the view says so.
-pub(crate) fn of_exclusive_hold(me: &Registrant) -> Rc<Witness> {
-    let key = me.key;
-    heed(me, in_sector(me, me.superblock.view_offset(0), 0, move |head: Head| head.exclusive == Some(key)))
+pub(crate) fn of_exclusive_hold(me: &Registrant) -> Witnesses {
+    let (key, head) = (me.key, me.superblock.view_offset(0));
+    let in_view = in_sector(me, head, 0, move |head: Head| head.exclusive == Some(key));
+    [in_view, unless_moved(me, vec![head])].map(|witness| heed(me, witness)).into()
+}
+
+/// The superblock. A repair that moves one of the sectors at `offsets` fences everybody, and cannot say so there.
+fn unless_moved(me: &Registrant, offsets: Vec<u64>) -> Witness {
+    let volume = me.superblock.volume;
+    let testify = move |sector: &Sector, _| match Superblock::decode(sector) {
+        Ok(now) if now.volume != volume || now.moved_sectors().any(|at| offsets.contains(&at)) => {
+            Testimony::Fenced
+        }
+        Ok(_) => Testimony::Unfenced,
+        Err(_) => Testimony::Unclear,
+    };
+    plain(if me.superblock.is_moved() { Superblock::STAND_IN_OFFSET } else { 0 }, testify)
 }
 
 fn in_sector<T: InSector>(
@@ -88,6 +118,10 @@ fn in_sector<T: InSector>(
         None if T::is_of_another_volume(sector, volume) => Testimony::Fenced,
         None => Testimony::Unclear,
     };
+    plain(offset, testify)
+}
+
+fn plain(offset: u64, testify: impl Fn(&Sector, u64) -> Testimony + 'static) -> Witness {
     Witness {
         offset: offset.into(),
         testify: Box::new(testify),

@@ -69,6 +69,7 @@ pub(crate) async fn enter_view(me: &Registrant, node: NodeId) -> Result<()> {
         exclusive::clear_if_abandoned(me).await?;
         me.record_in_view(|roster| roster.admit(node)).await?;
     }
+    me.forget_bypasses(node).await?;
     me.renew_lease();
     failpoint("cluster.join.after_view").await;
     Ok(())

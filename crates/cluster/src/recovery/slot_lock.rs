@@ -4,16 +4,13 @@
 //! for, once the recovery is over: a node that lives in the slot holds no lock on it. It passes
 //! from one recoverer to the next only after the first has been fenced, so two never write at once.
 
-use std::rc::Rc;
-
-use allmend_device::Witness;
 use allmend_env::{failpoint, reached};
 use allmend_format::slot::{Control, Recovery, Tenant, Writer};
 use allmend_format::{NodeId, Slot};
 
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::find_dead;
-use crate::liveness::witness;
+use crate::liveness::witness::{self, Witnesses};
 use crate::recovery::fence::{fence, fence_key};
 use crate::sectors::slots::Reading;
 use crate::{Fenced, Result};
@@ -25,7 +22,7 @@ pub(crate) struct SlotLock<'a> {
     /// What the dead node was called.
     pub name: String,
     /// Needed only by a recoverer that has no slot of its own.
-    witness: Option<Rc<Witness>>,
+    witness: Option<Witnesses>,
 }
 
 /// How an attempt to take a slot lock ended.

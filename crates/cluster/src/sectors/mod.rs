@@ -3,3 +3,4 @@
 pub(crate) mod read_errors;
 pub(crate) mod remap;
 pub(crate) mod slots;
+pub(crate) mod write_errors;

@@ -1,13 +1,14 @@
-//! Reading and changing control sectors.
+//! Reading control sectors. They are changed in `bypass`.
 //!
 //! What can be read is not yet durable: a disk that loses its cache may take it back. So whatever
 //! is acted on is read and then flushed, both in one session.
 
 use std::time::Duration;
 
-use allmend_device::{Disk, Swap};
+use allmend_device::Disk;
 use allmend_env::{reached, sleep};
 use allmend_format::slot::Control;
+use allmend_format::view::Roster;
 use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
 use futures::future::try_join_all;
 
@@ -82,6 +83,14 @@ pub(crate) async fn read_all(
     try_join_all(superblock.possible_slots().zip(table.as_chunks().0).map(decode)).await
 }
 
+/// Adds to the control `sectors` what the view says in their place.
+pub(crate) fn with_bypasses(
+    roster: &Roster,
+    sectors: Vec<(Slot, Option<Control>)>,
+) -> Vec<(Slot, Option<Control>)> {
+    sectors.into_iter().map(|(slot, sector)| (slot, sector.map(|it| roster.head.control(slot, it)))).collect()
+}
+
 /// The control sectors that one read shows whole, once they are durable.
 pub(crate) async fn read_durably(disk: &Disk, superblock: &Superblock) -> Result<Vec<(Slot, Control)>> {
     let decode = |sectors: &[Sector]| {
@@ -115,22 +124,33 @@ async fn read_one(
 }
 
 impl Registrant {
-    /// The control sector of `slot`.
+    /// The control sector of `slot`, with whatever a bypass adds to it.
     pub async fn control(&self, slot: Slot, how: Reading) -> Result<Control> {
+        let roster = self.views.roster();
+        Ok(roster.head.control(slot, self.control_sector(slot, how).await?))
+    }
+
+    /// The sector alone.
+    pub async fn control_sector(&self, slot: Slot, how: Reading) -> Result<Control> {
         read_one(&self.disk, &self.superblock, slot, how, self.views.patience.get())
             .await?
             .ok_or(Error::DamagedControl(slot))
     }
 
+    async fn read_controls(&self, patience: Duration) -> Result<Vec<(Slot, Option<Control>)>> {
+        let roster = self.views.roster();
+        Ok(with_bypasses(&roster, read_all(&self.disk, &self.superblock, patience).await?))
+    }
+
     /// The control sectors that are sound and can be read just now, as a hint.
     pub async fn controls(&self) -> Result<Vec<(Slot, Control)>> {
-        let all = read_all(&self.disk, &self.superblock, Duration::ZERO).await?;
+        let all = self.read_controls(Duration::ZERO).await?;
         Ok(all.into_iter().filter_map(|(slot, control)| Some((slot, control?))).collect())
     }
 
     /// Every control sector, for a caller that must overlook no tenant.
     pub async fn all_controls(&self) -> Result<Vec<(Slot, Control)>> {
-        let all = read_all(&self.disk, &self.superblock, self.views.patience.get()).await?.into_iter();
+        let all = self.read_controls(self.views.patience.get()).await?.into_iter();
         all.map(|(slot, control)| Ok((slot, control.ok_or(Error::DamagedControl(slot))?))).collect()
     }
 
@@ -143,26 +163,6 @@ impl Registrant {
         {
             Some((slot, _)) => Err(Error::DamagedControl(*slot)),
             None => Ok(controls),
-        }
-    }
-
-    /// Applies `change` to a control sector in one atomic step, and returns what is then durable.
-    ///
-    /// `change` must do nothing to a sector that already has its effect: that is how a write which
-    /// landed but seemed to miscompare is recognised.
-    pub async fn edit_control(&self, slot: Slot, change: impl Fn(&mut Control)) -> Result<Control> {
-        loop {
-            let before = self.control(slot, Reading::Durable).await?;
-            let mut after = before.clone();
-            change(&mut after);
-            if after == before {
-                return Ok(after);
-            }
-            let [old, new] = [&before, &after].map(|control| control.encode(self.superblock.volume, slot.0));
-            match self.disk.compare_and_write(self.superblock.control_offset(slot), &old, &new).await? {
-                Swap::Done => return Ok(after),
-                Swap::Miscompare => reached("a change to a control sector lost a race"),
-            }
         }
     }
 }

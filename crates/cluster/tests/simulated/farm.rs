@@ -98,6 +98,7 @@ impl Farm {
             chatter: Cell::new(Some(ms(20))),
         });
         format_disk(&farm.connect().await, &farm.superblock).await.unwrap();
+        farm.disk.poke(0, &farm.superblock.encode());
         farm
     }
 

@@ -20,7 +20,7 @@ const DATA: u64 = 1 << 39;
 const SECTORS: usize = 20;
 
 /// Wakes `host` with many writes to make, of which a unit attention would stop only one. None may land.
-async fn wake_and_write(farm: &Farm, host: Host, disk: &Disk, meanwhile: impl Future<Output = ()>) {
+pub async fn wake_and_write(farm: &Farm, host: Host, disk: &Disk, meanwhile: impl Future<Output = ()>) {
     let write = |sector: usize| {
         let (disk, offset) = (disk.clone(), DATA + (sector * SECTOR_BYTES) as u64);
         host.spawn(async move { disk.write(offset, vec![1; SECTOR_BYTES].into()).await })
@@ -36,7 +36,7 @@ async fn wake_and_write(farm: &Farm, host: Host, disk: &Disk, meanwhile: impl Fu
 }
 
 /// A farm of one idle node, which is paused, and the registrations as they are then.
-async fn one_paused_node(controllers: u16) -> (Rc<Farm>, Vec<u8>) {
+pub async fn one_paused_node(controllers: u16) -> (Rc<Farm>, Vec<u8>) {
     let farm = Farm::format_array(4, controllers).await;
     farm.chatter.set(None);
     farm.mount_all([0]).await;
@@ -46,7 +46,7 @@ async fn one_paused_node(controllers: u16) -> (Rc<Farm>, Vec<u8>) {
     (farm, saved)
 }
 
-async fn order_the_fence(farm: &Farm) {
+pub async fn order_the_fence(farm: &Farm) {
     fence_by_order(&farm.connect().await, &farm.superblock, "n0").await.unwrap();
 }
 
@@ -153,7 +153,7 @@ fn a_mount_that_was_fenced_in_a_replay_does_not_finish_it_with_its_old_key() {
 
 /// A farm whose nodes have each drained a path, and so may register again if they find no key. All are killed but
 /// the one in the last slot, which is paused. Gives the index of its machine.
-async fn one_paused_node_that_is_short_of_a_path(nodes: usize) -> (Rc<Farm>, usize) {
+pub async fn one_paused_node_that_is_short_of_a_path(nodes: usize) -> (Rc<Farm>, usize) {
     let farm = Farm::format_array(8, 2).await;
     farm.mount_all(0..nodes).await;
     farm.disk.set_faults(Faults { latency_us: 30_000, ..Faults::default() });

@@ -21,4 +21,5 @@ mod slowness;
 mod tenant;
 mod terms;
 mod unproved_fences;
+mod unwritable;
 mod void_leases;

@@ -304,19 +304,17 @@ fn a_node_that_has_long_been_unable_to_write_the_view_stops_and_names_the_cure()
 
 #[test]
 fn a_node_whose_control_sector_cannot_be_written_is_recovered() {
-    allmend_env::known_bug("an-unwritable-sector-locked-the-volume", "it is not replayed", || {
-        let is_replayed = allmend_env::sim::Sim::new(0).block_on(async {
-            let farm = Farm::start(3, 2).await;
-            let victim = farm.node(1).me();
-            let offset = farm.superblock.control_offset(victim.slot);
-            let bad_ranges = vec![BadRange { offset, bytes: 512, reads: false, writes: true }];
-            farm.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
-            farm.host(1).kill();
-            sleep(ms(30_000)).await;
-            !farm.replays_of(victim).is_empty()
-        });
-        assert!(is_replayed, "it is not replayed");
+    let is_replayed = allmend_env::sim::Sim::new(0).block_on(async {
+        let farm = Farm::start(3, 2).await;
+        let victim = farm.node(1).me();
+        let offset = farm.superblock.control_offset(victim.slot);
+        let bad_ranges = vec![BadRange { offset, bytes: 512, reads: false, writes: true }];
+        farm.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+        farm.host(1).kill();
+        sleep(ms(30_000)).await;
+        !farm.replays_of(victim).is_empty()
     });
+    assert!(is_replayed, "it is not replayed");
 }
 
 #[test]

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use allmend_env::sim::Host;
 use allmend_env::sleep;
-use allmend_format::InSector;
 use allmend_format::slot::ReservationKey;
 use allmend_format::view::Head;
+use allmend_format::{Feature, Features, InSector};
 use allmend_fsck::{Finding, Options};
 
 use crate::*;
@@ -52,10 +52,30 @@ async fn is_repaired_without(specimen: &Specimen, offset: u64) -> bool {
     specimen.repair().await.is_ok_and(|report| report.is_sound())
 }
 
-/// The node may only be paused. It would go on reading the old sector, and take itself for unfenced.
+/// Makes it a volume that releases may use which look for their fence in one sector alone.
+fn take_away_the_bypass(specimen: &Specimen) {
+    let mut superblock = specimen.superblock().clone();
+    superblock.features = Features::default();
+    for feature in Feature::ALL.iter().filter(|feature| **feature != Feature::SectorBypass) {
+        superblock.features.announce(*feature);
+        superblock.features.activate(*feature);
+    }
+    for offset in [0, superblock.copy_addr().offset()] {
+        specimen.disk.poke(offset, &superblock.encode());
+    }
+}
+
+fn give_the_volume_to_a_tool(specimen: &Specimen) {
+    let (offset, volume) = (specimen.superblock().view_offset(0), specimen.superblock().volume);
+    let head = Head::decode(&specimen.disk.peek(offset, 512).try_into().unwrap(), volume, 0).unwrap();
+    specimen.disk.poke(offset, &Head { exclusive: Some(ReservationKey(7)), ..head }.encode(volume, 0));
+}
+
+/// The node may only be paused, and of an earlier release. It would go on reading the old sector, and take itself for unfenced.
 #[test]
 fn but_it_replays_no_node_whose_control_sector_shows_no_fence() {
     Specimen::with(Image::crashed(), 0, async |specimen| {
+        take_away_the_bypass(specimen);
         let slot = slots::open_journal(specimen).0;
         let journal = specimen.superblock().journal_head_offset(slot);
         let before = specimen.disk.peek(journal, 512);
@@ -68,20 +88,52 @@ fn but_it_replays_no_node_whose_control_sector_shows_no_fence() {
 #[test]
 fn nor_does_it_move_a_head_that_gives_the_volume_to_another_tool() {
     Specimen::with(Image::crashed(), 0, async |specimen| {
-        let (offset, volume) = (specimen.superblock().view_offset(0), specimen.superblock().volume);
-        let head = Head::decode(&specimen.disk.peek(offset, 512).try_into().unwrap(), volume, 0).unwrap();
-        specimen.disk.poke(offset, &Head { exclusive: Some(ReservationKey(7)), ..head }.encode(volume, 0));
-        assert!(!is_repaired_without(specimen, offset).await);
+        take_away_the_bypass(specimen);
+        give_the_volume_to_a_tool(specimen);
+        assert!(!is_repaired_without(specimen, specimen.superblock().view_offset(0)).await);
     });
 }
 
 #[test]
 fn a_repair_gets_back_a_volume_whose_dead_nodes_control_sector_cannot_be_written() {
-    allmend_env::known_bug("an-unwritable-sector-locked-the-volume", "the repair fails", || {
-        Specimen::with(Image::crashed(), 0, async |specimen| {
-            let offset = specimen.superblock().control_offset(slots::open_journal(specimen).0);
-            assert!(is_repaired_without(specimen, offset).await, "the repair fails");
-        });
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        let offset = specimen.superblock().control_offset(slots::open_journal(specimen).0);
+        assert!(is_repaired_without(specimen, offset).await, "the repair fails");
+        assert!(contents(specimen).await == specimen.image.tree);
+    });
+}
+
+#[test]
+fn and_one_whose_view_gives_it_to_a_tool_and_cannot_be_written() {
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        give_the_volume_to_a_tool(specimen);
+        assert!(is_repaired_without(specimen, specimen.superblock().view_offset(0)).await);
+        assert!(contents(specimen).await == specimen.image.tree);
+    });
+}
+
+#[test]
+fn and_one_whose_control_sector_is_damaged_and_cannot_be_written() {
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        let offset = specimen.superblock().control_offset(slots::open_journal(specimen).0);
+        specimen.flip_bit(offset + 30);
+        assert!(is_repaired_without(specimen, offset).await);
+        assert!(contents(specimen).await == specimen.image.tree);
+    });
+}
+
+#[test]
+fn a_mount_bypasses_such_a_control_sector_and_a_repair_then_gives_the_slot_back() {
+    Specimen::with(Image::crashed(), 0, async |specimen| {
+        let superblock = specimen.superblock();
+        let offset = superblock.control_offset(slots::open_journal(specimen).0);
+        specimen.fail_sector(offset, Failing::Writes);
+        assert!(contents(specimen).await == specimen.image.tree);
+        assert!(is_repaired_without(specimen, offset).await);
+        let mut mounts = Vec::new();
+        for _ in superblock.all_slots() {
+            mounts.push(specimen.mount().await.expect("every slot can be used"));
+        }
     });
 }
 
