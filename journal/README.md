@@ -166,6 +166,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A silent owner froze a directory that it had never seen](bugs/silent-owner-freezes-another-directory.md)
 - [A store to a file's last page turned another node's synced write into zeros](bugs/stores-zeroed-a-synced-write.md)
 - [`syncfs` returns with nothing durable](bugs/syncfs-makes-nothing-durable.md)
+- [The last unmount of a loop device's mount waited for ever](bugs/the-last-unmount-waited-for-ever.md)
 - [The kernel refuses a rename for two files that never existed together](bugs/the-kernel-refuses-a-rename-by-two-lookups.md)
 - [The parent of a moved directory can be out of reach](bugs/the-parent-of-a-moved-directory-is-out-of-reach.md)
 - [The simulated kernel failed about one seed in 4,000](bugs/the-simulated-kernel-still-fails-some-seeds.md)

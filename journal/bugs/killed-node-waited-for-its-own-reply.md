@@ -11,7 +11,7 @@ An ordinary user's node has no watchdog at all unless `fusectl` is mounted.
 
 ## Fix
 
-The calls that can wait for long (a walk, a `stat`, a read and the `syncfs`) are made by a thread that has closed its copy of the device (`kernel/apart.rs`).
+The calls that can wait for long (a walk, a `stat`, a read and the `syncfs`) are made by a thread that has closed its copy of the device (`mount/src/apart.rs`).
 The lookups that lead to an inode are not, but each is answered in the turn in which it is read.
 
 A notification that waits for a locked page cannot do without the device. It is sent in the same way, through a clone (`FUSE_DEV_IOC_CLONE`). The kill then closes the device itself,

@@ -22,6 +22,10 @@ Four things had to be put right for that:
 - **`umount -f` that had lost stores ended in exit status 0.** The node took the entry in `/sys/class/bdi` as the sign that the kernel still has the file system, and `retire_super` removes that early. It now looks at the loop device.
 - **The number in `fusectl` is no longer the minor.** A script that assumes so could end a stranger's connection, so the loop devices are numbered from 10,000.
 
+A later test found a fifth. **A list of portals of over 255 bytes is no valid name,** so four long host names got a plain mount, with a warning. Such a list now has a slash after each comma, which our commands take out again.
+`mount -a` then no longer knows the line for mounted, so `mount.allmend` says that it is. That also mends `mount -a` for a URL without a port, which the table has always shown with one.
+To show only the first portals would have been simpler, but `allmend fence DIR` takes its paths from there. `fsconfig` takes no source of over 255 bytes, so such a mount still replaces a dead one in two steps.
+
 ## What was tried
 
 Every way to keep a plain mount failed, on Linux 7.3:
@@ -35,7 +39,7 @@ Every way to keep a plain mount failed, on Linux 7.3:
 | A plain mount of a `fuseblk`'s connection | `ENOTCONN`. |
 | A *relay*: an empty `fuseblk` beside the volume, mounted nowhere | It was the first fix. It heard `sync` and never `syncfs`, and gave up after 100 s with nothing durable. "Mount on a loop device, so that syncfs reaches the node" took it out. |
 
-The relay had been preferred because a paused node holds up the unmount of a `fuseblk`. That costs time, and `umount -f` ends it. A `syncfs` that confirms nothing costs data.
+The relay had been preferred because a paused node holds up the unmount of a `fuseblk`. That costs time, and [the watchdog now ends it](the-last-unmount-waited-for-ever.md). A `syncfs` that confirms nothing costs data.
 
 ## Test
 
@@ -43,4 +47,4 @@ The relay had been preferred because a paused node holds up the unmount of a `fu
 
 ## Cost
 
-A loop device for each mount. Anybody's `sync`, and the last `umount` without `-f`, wait for a node that is paused, or that has changes and no disk. The node's own `syncfs` also waits for the write-backs that it starts (`fuse_sync_fs_writes`).
+A loop device for each mount. Anybody's `sync` waits for a node that is paused, or that has changes and no disk. The node's own `syncfs` also waits for the write-backs that it starts (`fuse_sync_fs_writes`).

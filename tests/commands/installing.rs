@@ -78,6 +78,25 @@ fn a_line_in_fstab_of_any_of_our_types_counts_as_mounted_and_shows_its_disk() {
     farm.finish();
 }
 
+/// A mount of another type might not hear of `syncfs`.
+#[test]
+fn a_line_in_fstab_whose_url_is_longer_than_a_files_name_mounts_like_any_other() {
+    let (farm, _) = volume();
+    let url: allmend_iscsi::Url = farm.url().parse().unwrap();
+    let (address, port) = (&url.addresses[0].host, url.addresses[0].port);
+    let [one, two] = ["one", "two"].map(|name| format!("{name}{}.test", ".machine-room".repeat(10)));
+    let script = format!(
+        r#"type=$(findmnt -no FSTYPE mnt/0); umount mnt/0
+        echo {address} {one} {two} >hosts; mount --bind hosts /etc/hosts
+        sed -i 's|^[^ ]*|iscsi://{one}:{port},{two}:{port}|' fstab
+        mount --all --fstab fstab; mount --all --fstab fstab
+        findmnt -no FSTYPE mnt/0 | diff - <(echo $type); {PROGRAM} status mnt/0
+        umount mnt/0; until [ $(grep -c 'left the cluster' log/helper) = 2 ]; do sleep 0.05; done"#
+    );
+    mount_from_fstab(&farm, &farm.url(), "defaults", &script).expect_success();
+    farm.finish();
+}
+
 #[test]
 fn mount_fails_with_the_reason_if_an_option_is_wrong_or_the_node_cannot_start() {
     let (farm, _) = volume();

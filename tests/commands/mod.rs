@@ -10,5 +10,6 @@ mod mounting;
 mod other_target;
 mod status;
 mod torture;
+mod unmounting;
 mod watching;
 mod wrong_disk;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::{CommandFactory, Parser};
 
-use crate::{Cli, remount};
+use crate::{Cli, mounts, remount};
 
 const NAME: &str = "mount.allmend";
 
@@ -114,7 +114,8 @@ impl Args {
         if self.verbose {
             println!("{NAME}: {command:?}");
         }
-        if self.fake {
+        // `mount --all` goes by the spelling to tell what is mounted already.
+        if self.fake || mounts::has_in_another_spelling(&self.url, &dir) {
             return Ok(());
         }
         let log = log.unwrap_or_else(|| {

@@ -10,7 +10,15 @@ use rustix::process::Pid;
 pub fn all() -> Vec<(PathBuf, Url)> {
     let table = MountTable::read().unwrap_or_default();
     let ours = table.iter().rev().filter(|mount| mount.is_ours());
-    ours.filter_map(|mount| Some((mount.dir(), mount.source().parse().ok()?))).collect()
+    ours.filter_map(|mount| Some((mount.dir(), mount.url().parse().ok()?))).collect()
+}
+
+/// Whether the disk at `url` is mounted on `dir` and served, but the table spells that URL in another way.
+pub fn has_in_another_spelling(url: &str, dir: &Path) -> bool {
+    let table = MountTable::read().unwrap_or_default();
+    let top = table.iter().rfind(|mount| mount.dir() == dir).filter(|it| it.is_ours() && it.source() != url);
+    let mounted = top.and_then(|mount| mount.url().parse::<Url>().ok());
+    mounted.is_some() && mounted == url.parse().ok() && !allmend_mount::is_dead(dir)
 }
 
 /// Reads a disk's URL, or finds the disk that is mounted on a directory.

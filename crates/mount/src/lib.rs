@@ -7,6 +7,7 @@
 //! - `device` is the connection: [`allmend_fuse::Kernel`] for Linux.
 //! - `session` is the loop that ties them together, on the node's one thread.
 
+mod apart;
 mod callers;
 mod device;
 mod mountpoint;

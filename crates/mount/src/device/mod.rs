@@ -4,7 +4,6 @@
 
 #![allow(unsafe_code)]
 
-pub mod apart;
 pub mod board;
 pub mod notifier;
 pub mod own_calls;

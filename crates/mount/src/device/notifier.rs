@@ -2,7 +2,7 @@
 //!
 //! Dropping a page takes its lock, which an unanswered request may hold. So they have a [pool](crate::threads) that grows.
 //!
-//! Each is sent [apart](crate::device::apart), through a clone of the device. So a kill closes the device itself even while one is
+//! Each is sent [apart](crate::apart), through a clone of the device. So a kill closes the device itself even while one is
 //! blocked, and that fails the requests which the node has read.
 
 #![allow(unsafe_code)]
@@ -17,8 +17,8 @@ use allmend_fuse::protocol::abi::NodeId;
 use allmend_fuse::protocol::notification::Notification;
 use rustix::fs::{Mode, OFlags};
 
+use crate::apart::apart;
 use crate::callers::procfs::is_blocked;
-use crate::device::apart::apart;
 use crate::device::notify;
 use crate::threads::NOTIFICATIONS;
 

@@ -25,7 +25,7 @@ use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 
-use crate::device::apart::apart;
+use crate::apart::{ClosedApart, apart};
 use crate::mountpoint::spare::clone_mount;
 use crate::mountpoint::{Connection, MountTable};
 use crate::threads::{OWN_CALLS, spawn_blocking};
@@ -44,7 +44,7 @@ pub struct OwnCalls {
 }
 
 /// The root of the spare mount, once it is made. `None` if it cannot be.
-type Spare = future::Shared<LocalBoxFuture<'static, Option<Arc<OwnedFd>>>>;
+type Spare = future::Shared<LocalBoxFuture<'static, Option<Arc<ClosedApart>>>>;
 
 struct Shared {
     path: PathBuf,
@@ -62,7 +62,7 @@ struct State {
     /// The inodes that calls under way have reached. Another lookup would make the kernel discard the reply to those.
     reached: HashMap<u64, Weak<OwnedFd>>,
     /// The root of the spare mount, which leads to the file system even after `umount -l`.
-    spare: Weak<OwnedFd>,
+    spare: Weak<ClosedApart>,
 }
 
 impl OwnCalls {
@@ -132,7 +132,9 @@ impl OwnCalls {
     /// Makes the spare mount, unless that has been tried since the last [`OwnCalls::drop_spare`].
     pub fn make_spare(&self) -> impl Future<Output = ()> + use<> {
         let clone = |shared: &Shared| {
-            clone_mount(&shared.root()?).map(Arc::new).inspect(|it| shared.state().spare = Arc::downgrade(it))
+            let spare = Arc::new(ClosedApart::new(clone_mount(&shared.root()?)?));
+            shared.state().spare = Arc::downgrade(&spare);
+            Some(spare)
         };
         let make = || self.spawn(clone).map(|(_, root)| root).boxed_local().shared();
         self.spare.borrow_mut().get_or_insert_with(make).clone().map(drop)
@@ -150,9 +152,9 @@ impl OwnCalls {
     /// Starts a `syncfs`, which has the kernel send every dirty page. The result is false if the mount is out of reach.
     pub fn syncfs(&self) -> impl Future<Output = bool> + use<> {
         let spare = self.spare.borrow().as_ref().and_then(|spare| spare.peek()?.clone());
-        let call = self.spawn(|shared| {
-            let root = spare.or_else(|| shared.root().map(Arc::new))?;
-            shared.call_apart(&root, syncfs).1
+        let call = self.spawn(|shared| match spare {
+            Some(spare) => shared.call_apart(&spare, syncfs).1,
+            None => shared.call_apart(&shared.root()?, syncfs).1,
         });
         async { call.await.1.is_some() }
     }

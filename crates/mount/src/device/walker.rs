@@ -14,7 +14,7 @@ use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
 use tokio::sync::oneshot;
 
-use crate::device::apart::apart;
+use crate::apart::apart;
 use crate::mountpoint::Connection;
 
 const STACK_BYTES: usize = 128 << 10;

@@ -16,8 +16,9 @@ use rustix::mount::{fsconfig_create, fsconfig_set_flag, fsconfig_set_string, fsm
 use rustix::net::{RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags};
 use rustix::process::{getegid, geteuid};
 
-use super::backing::with_block_device;
+use super::backing::{as_path, with_block_device};
 use crate::Options;
+use crate::apart::apart;
 use crate::mountpoint::audience::serves_others;
 
 /// The kernel's two types of FUSE mount.
@@ -40,23 +41,24 @@ impl Kind {
     fn or_plain<T: Send>(
         self,
         options: &Options,
-        mount: impl Fn(Self) -> io::Result<T> + Sync,
+        mount: impl Fn(&Options, Self) -> io::Result<T> + Sync,
     ) -> io::Result<T> {
         if self == Self::Block {
-            match with_block_device(&options.source, || mount(self)) {
+            let options = &Options { source: as_path(&options.source), ..options.clone() };
+            match with_block_device(&options.source, || mount(options, self)) {
                 Ok(mounted) => return Ok(mounted),
                 Err(error) => {
                     tracing::warn!("`sync` will not wait for this mount: it has no loop device ({error})")
                 }
             }
         }
-        mount(Self::Plain)
+        mount(options, Self::Plain)
     }
 }
 
 pub fn mount(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> {
     match geteuid().is_root() {
-        true => kind.or_plain(options, |kind| mount_directly(path, options, kind)),
+        true => kind.or_plain(options, |options, kind| mount_directly(path, options, kind)),
         false => mount_with_helper(path, options),
     }
 }
@@ -79,7 +81,7 @@ fn open_device(kind: Kind) -> io::Result<(OwnedFd, String)> {
 
 /// Mounts under the mount that is at `path`. It takes Linux 6.5.
 pub fn mount_beneath(path: &Path, options: &Options, kind: Kind) -> io::Result<OwnedFd> {
-    let (device, mount) = kind.or_plain(options, |kind| mount_detached(options, kind))?;
+    let (device, mount) = kind.or_plain(options, mount_detached)?;
     let beneath = MoveMountFlags::MOVE_MOUNT_F_EMPTY_PATH | MoveMountFlags::MOVE_MOUNT_BENEATH;
     move_mount(&mount, "", CWD, path, beneath)?;
     Ok(device)
@@ -154,16 +156,24 @@ fn mount_with_helper(path: &Path, options: &Options) -> io::Result<OwnedFd> {
 
 pub fn unmount(path: &Path) -> io::Result<()> {
     match geteuid().is_root() {
-        true => Ok(rustix::mount::unmount(path, UnmountFlags::DETACH)?),
+        true => unmount_apart(path, UnmountFlags::DETACH),
         false => run_helper(Command::new("fusermount3").args(["-u", "-z", "--"]).arg(path)),
     }
 }
 
 pub fn unmount_unless_busy(path: &Path) -> io::Result<()> {
     match geteuid().is_root() {
-        true => Ok(rustix::mount::unmount(path, UnmountFlags::empty())?),
+        true => unmount_apart(path, UnmountFlags::empty()),
         false => run_helper(Command::new("fusermount3").args(["-u", "--"]).arg(path)),
     }
+}
+
+/// The last unmount of a block device waits for the node's own answer to `DESTROY` (`fuse_conn_destroy`).
+#[allow(unsafe_code)]
+fn unmount_apart(path: &Path, flags: UnmountFlags) -> io::Result<()> {
+    // SAFETY: the call uses no descriptor.
+    let outcome = unsafe { apart(None, || Some(()), || Some(rustix::mount::unmount(path, flags))) };
+    Ok(outcome.expect("neither step gives up")?)
 }
 
 fn run_helper(command: &mut Command) -> io::Result<()> {

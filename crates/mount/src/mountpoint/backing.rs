@@ -36,6 +36,17 @@ struct LoopConfig {
     _after: [u64; 30],
 }
 
+/// Spells a disk's `url` as a path. A list of portals that is too long for one name gets a slash after each comma.
+pub fn as_path(url: &str) -> String {
+    let fits = url.split('/').all(|name| name.len() <= libc::NAME_MAX as usize);
+    if fits { url.to_owned() } else { url.replace(',', ",/") }
+}
+
+/// Undoes [`as_path`].
+pub fn as_url(path: &str) -> String {
+    path.replace(",/", ",")
+}
+
 /// Runs `mount` on a thread for which `source` is the path of an empty block device.
 pub fn with_block_device<T: Send>(
     source: &str,

@@ -62,7 +62,12 @@ impl Mount {
         OsString::from_vec(unescape(&self.0.mount_point.to_string_lossy())).into()
     }
 
-    /// What is mounted. For a volume, that is its disk's URL.
+    /// The URL of a volume's disk.
+    pub fn url(&self) -> String {
+        super::backing::as_url(&self.source())
+    }
+
+    /// What is mounted, as the table spells it.
     pub fn source(&self) -> String {
         String::from_utf8_lossy(&unescape(self.0.mount_source.as_deref().unwrap_or_default())).into_owned()
     }

@@ -53,6 +53,15 @@ impl Messenger<'_> {
         unsafe { libc::writev(self.0.as_raw_fd(), parts.as_ptr(), parts.len() as _) };
     }
 
+    /// Whether the last mount has gone. The kernel then finds not even the root (`fuse_mount_remove`, `fuse_ilookup`), and
+    /// a store of no bytes asks that without any effect. It may block behind another notification.
+    pub fn is_unmounted(self) -> bool {
+        let body = StoreOut { node: NodeId::ROOT.0, ..Default::default() };
+        let header = OutHeader::before(size_of_val(&body), abi::NOTIFY_STORE, 0);
+        rustix::io::writev(self.0, &[header.as_bytes(), body.as_bytes()].map(IoSlice::new))
+            == Err(Errno::NOENT)
+    }
+
     /// Puts the requests that the node had read back in the queue. False before Linux 6.9, which cannot.
     pub fn resend_requests(self) -> bool {
         self.send(abi::NOTIFY_RESEND, 0, &[])
@@ -90,7 +99,7 @@ impl Messenger<'_> {
         true
     }
 
-    fn has_ended(self) -> bool {
+    pub fn has_ended(self) -> bool {
         let mut wanted = [PollFd::new(&self.0, PollFlags::empty())];
         poll(&mut wanted, Some(&Default::default())).is_err() || wanted[0].revents().contains(PollFlags::ERR)
     }

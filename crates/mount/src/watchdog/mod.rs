@@ -3,6 +3,8 @@
 //! **When the lease ends, it shuts the read [`gate`] and drops the pages of open files.** A mapping or a `splice` checks no
 //! timeout, and would show them for ever. It tells other nodes that ask when they are all gone.
 //!
+//! **While the node is silent, it lets the last unmount through,** which on a block device would wait for the node.
+//!
 //! **When the node ends,** it does the same, and raises those files' sizes. So a `splice` sends a request, and fails, where
 //! it would find an end that other nodes have since moved. A seek that the node has answered is first left to read the
 //! true size, however long that takes. The gate stays shut until then.
@@ -73,6 +75,7 @@ impl Watchdog {
             notices: board.notices(),
             kernel: Messenger(device),
             abort: abort.as_fd(),
+            unmount_waits: connection.major != 0,
             gate: gate.as_ref().into(),
             listener: listener.as_ref().ok().map(|(listener, contact)| (listener, contact.token)),
             has_answered: false.into(),

@@ -49,6 +49,8 @@ pub struct Watch<'a> {
     pub notices: &'a Notices,
     pub kernel: Messenger<'a>,
     pub abort: BorrowedFd<'a>,
+    /// Whether the last unmount waits for an answer to `DESTROY`.
+    pub unmount_waits: bool,
     /// `None` too once this process has closed it.
     pub gate: Cell<Option<&'a Gate>>,
     /// Where other nodes ask whether the pages are gone, and the answer that means yes.
@@ -62,7 +64,13 @@ impl Watch<'_> {
     /// Closes every descriptor but its own, with `ready` last, and then watches.
     pub fn run(&self, ready: RawFd) -> ! {
         self.set_up_process(ready);
+        let silent_since = Cell::new(None);
         let was_killed = self.watch_lease(|pause| {
+            let end = self.notices.lease_end();
+            // Not at once, since the pages come first.
+            if self.unmount_waits && now() > end + Timing::LEASE && silent_since.get() != Some(end) {
+                silent_since.set(self.watch_for_unmount(end).then_some(end));
+            }
             // SAFETY: a plain system call.
             let is_orphan = unsafe { libc::getppid() } != self.node;
             let signal = await_signal(&[has_ended(), died()], if is_orphan { Duration::ZERO } else { pause });
@@ -143,6 +151,28 @@ impl Watch<'_> {
             self.answer(sweep.is_done() && self.notices.lease_end() == end);
             pause = if sweep.is_done() || sweep.asleep_for() > Timing::LEASE { SILENT_POLL } else { STEP };
         }
+    }
+
+    /// Starts a child that ends the connection when the last mount has gone, as the kernel itself does for a plain mount. It
+    /// watches for as long as the lease has this `end`. False if it could not be started.
+    fn watch_for_unmount(&self, end: Instant) -> bool {
+        let (watchdog, child) = (rustix::process::getpid(), self.fork());
+        if child != 0 {
+            return child > 0;
+        }
+        // It has the device open, and so must not outlive this process.
+        _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
+        while rustix::process::getppid() == Some(watchdog)
+            && self.notices.lease_end() == end
+            && !self.kernel.has_ended()
+        {
+            if self.kernel.is_unmounted() {
+                _ = rustix::io::write(self.abort, b"1");
+            }
+            thread::sleep(SILENT_POLL);
+        }
+        // SAFETY: it ends the process.
+        unsafe { libc::_exit(0) }
     }
 
     /// Leaves the kernel nothing to answer by itself, and ends the connection.

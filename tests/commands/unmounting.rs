@@ -1,0 +1,66 @@
+//! Whoever lets go of a block device's mount last waits for an answer to `DESTROY`, and no signal ends that wait. By
+//! then no path leads to the mount, so `umount -f` is no way out either.
+
+use std::fs::{self, File};
+use std::process::Command;
+use std::time::Duration;
+
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+use rustix::process::{Pid, kill_process};
+
+use crate::common::{Farm, Mapping, Node, Signal};
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+#[test]
+fn a_paused_node_holds_up_no_lazy_unmount_and_leaves_cleanly_when_it_wakes() {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    fs::create_dir(node.path("dir")).unwrap();
+    node.pause();
+    let mut command = Command::new("umount");
+    command.args(["--lazy", "--no-canonicalize"]).arg(node.root());
+    let status = farm.start(command).wait_for_exit(PATIENCE);
+    node.resume();
+    assert!(status.is_some_and(|it| it.success()), "umount has waited for the node");
+    node.leave();
+    assert!(farm.mount(0).path("dir").is_dir());
+    farm.finish();
+}
+
+/// Has the node itself `let_go` last, and kills it with its watchdog in that wait, as the end of a container would.
+fn kill_in_the_last_unmount(let_go: impl FnOnce(&Node)) {
+    let farm = Farm::new(1);
+    let node = farm.node(0);
+    let root = statx(CWD, node.root(), AtFlags::empty(), StatxFlags::empty()).unwrap();
+    if root.stx_dev_major == 0 {
+        return allmend_env::skipped("mounts have no loop device on this machine");
+    }
+    let watchdog = fs::read_to_string(format!("/proc/{0}/task/{0}/children", node.pid())).unwrap();
+    node.set_failpoints("fuse.destroy.arrived hold");
+    let_go(&node);
+    node.wait_for_failpoint("fuse.destroy.arrived");
+    kill_process(Pid::from_raw(watchdog.trim().parse().unwrap()).unwrap(), Signal::KILL).unwrap();
+    node.signal(Signal::KILL);
+    if node.wait_for_exit(PATIENCE).is_none() {
+        let number = root.stx_dev_major << 20 | root.stx_dev_minor;
+        farm.shell(&format!("unshare --mount sh -c 'mount -t fusectl none 0; echo 1 >0/{number}/abort'"));
+        panic!("the node waits for its own answer");
+    }
+}
+
+#[test]
+fn a_node_that_is_killed_with_its_watchdog_as_it_leaves_really_exits() {
+    kill_in_the_last_unmount(|node| node.signal(Signal::TERM));
+}
+
+#[test]
+fn a_node_that_is_killed_with_its_watchdog_as_it_drops_its_spare_mount_really_exits() {
+    kill_in_the_last_unmount(|node| {
+        fs::write(node.path("file"), [0; 4096]).unwrap();
+        let file = File::options().read(true).write(true).open(node.path("file")).unwrap();
+        let mapping = Mapping::new(&file, 4096, true);
+        mapping.set(0, 1);
+        node.unmount();
+    });
+}
