@@ -612,6 +612,29 @@ fn a_node_that_is_paused_shows_no_old_path() {
 }
 
 #[test]
+fn a_job_keeps_a_path_while_its_directorys_move_crosses_an_unrelated_one() {
+    known_bug("getcwd-on-a-paused-node-shows-the-old-path", "it has had no path", || {
+        let farm = Farm::new(2);
+        farm.shell("cd 0; mkdir -p old/dir/below new here/other there");
+        let (node, below) = (farm.node(1), enter(&farm, "old/dir/below"));
+        node.set_failpoints("fs.move.before_announcing hold");
+        let seen = thread::scope(|scope| {
+            scope.spawn(|| fs::rename(node.path("here/other"), node.path("there/other")).unwrap());
+            node.wait_for_failpoint("fs.move.before_announcing");
+            rename(&farm, "old/dir", "new/dir");
+            let seen = path_of(&below);
+            node.set_failpoints("");
+            seen
+        });
+        let path = node.path("new/dir/below");
+        wait_until("the kernel to follow", || path_of(&below) == path);
+        drop(below);
+        farm.finish();
+        assert_eq!(seen, path, "it has had no path");
+    });
+}
+
+#[test]
 fn the_parent_of_a_moved_directory_can_be_reached_while_its_old_parent_is_busy() {
     known_bug("the-parent-of-a-moved-directory-is-out-of-reach", "out of reach", || {
         let farm = Farm::new(2);

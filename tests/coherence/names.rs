@@ -107,12 +107,18 @@ fn every_walk_asks_for_every_directory_on_its_way() {
 
 #[test]
 fn a_name_is_moved_by_another_node_while_a_caller_here_has_its_directory_locked() {
+    // The look meets the old dentry, and asks about it.
+    move_a_name_in_a_locked_directory("fuse.make.begin hold\nfs.moved.begin hold", 2);
+    // The node has heard of the move and dropped the dentry, so the look waits for the lock.
+    move_a_name_in_a_locked_directory("fuse.make.begin hold", 1);
+}
+
+fn move_a_name_in_a_locked_directory(failpoints: &str, questions: u64) {
     let farm = Farm::new(2);
     let node = farm.node(1);
     let (here, there) = (node.path("dir"), farm.path(0, "dir"));
     farm.shell("mkdir -p 1/dir/name; stat 1/dir/name");
-    // If the node heard of the move, it would drop the dentry before the look can meet it.
-    node.set_failpoints("fuse.make.begin hold\nfs.moved.begin hold");
+    node.set_failpoints(failpoints);
     let is_found = std::thread::scope(|scope| {
         scope.spawn(|| fs::create_dir(here.join("made")).unwrap());
         node.wait_for_failpoint("fuse.make.begin");
@@ -120,7 +126,7 @@ fn a_name_is_moved_by_another_node_while_a_caller_here_has_its_directory_locked(
         let lookups = node.counter("/fuse/calls/lookup");
         let look = scope.spawn(|| here.join("name").exists());
         wait_until("the look to end or ask", || {
-            look.is_finished() || node.counter("/fuse/calls/lookup") >= lookups + 2
+            look.is_finished() || node.counter("/fuse/calls/lookup") >= lookups + questions
         });
         node.set_failpoints("");
         look.join().unwrap()

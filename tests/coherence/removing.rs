@@ -45,6 +45,16 @@ fn race<T: Send>(farm: &Farm, step: &str, call: impl FnOnce() -> T + Send, rival
 
 #[test]
 fn a_directory_that_is_exchanged_from_under_an_rmdir_stays_alive_whatever_other_threads_have_found() {
+    // If the node heard of the exchange, it would look at the old name before the other thread does.
+    exchange_from_under_an_rmdir("fs.moved.begin hold");
+}
+
+#[test]
+fn a_directory_that_is_exchanged_from_under_an_rmdir_stays_alive_whatever_its_node_has_found() {
+    exchange_from_under_an_rmdir("");
+}
+
+fn exchange_from_under_an_rmdir(failpoint: &str) {
     let farm = Farm::new(2);
     let node = farm.node(1);
     farm.shell("mkdir -m 700 0/top; mkdir 0/top/dir 0/top/other");
@@ -52,11 +62,11 @@ fn a_directory_that_is_exchanged_from_under_an_rmdir_stays_alive_whatever_other_
     let forgets = || node.counter("/fuse/calls/forget") + node.counter("/fuse/calls/batchforget");
     let removed = thread::scope(|scope| {
         let rival = || {
-            // If the node heard of the exchange, it would look at the old name before the other thread does.
-            node.set_failpoints("fuse.remove.begin hold\nfs.moved.begin hold");
+            node.set_failpoints(&format!("fuse.remove.begin hold\n{failpoint}"));
+            let at_first = forgets();
             exchange(&farm, 0, "top/dir", "top/other");
             // The kernel forgets the answer, which does not match its dentry, and then waits for the `rmdir`.
-            let before = forgets();
+            let before = if failpoint.is_empty() { at_first } else { forgets() };
             scope.spawn(|| dir.exists());
             wait_until("the other directory to be forgotten", || forgets() > before);
         };

@@ -7,7 +7,7 @@ use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 
 use super::foreign::build;
 use super::rig::Kind::{Local, Ordinary};
-use super::rig::{PAGE, as_user, judge_on, read_write, set_mode};
+use super::rig::{PAGE, as_user, judge_on, judge_users_on, read_write, set_mode};
 use crate::common::{Farm, Mapping};
 
 const CAPABILITIES: &str = "security.capability";
@@ -39,7 +39,7 @@ fn capabilities_outlast_the_write_back_of_an_earlier_store_but_not_a_write() {
 
 #[test]
 fn capabilities_outlast_a_strangers_refused_chown_but_not_his_truncate() {
-    judge_on(&[Ordinary, Local], 1, |rig| {
+    judge_users_on(&[Ordinary, Local], 1, |rig| {
         let path = rig.path(0, "tool");
         fs::write(&path, "code").unwrap();
         for (mode, is_being_written) in [(0o4755, false), (0o4777, false), (0o2755, false), (0o4755, true)] {
@@ -76,13 +76,13 @@ fn root_of_a_user_namespace_keeps_set_group_id_on_a_plain_file_whose_group_is_ma
         return allmend_env::skipped("no user namespace with a range of ids can be made here");
     }
     let script = "cd 0; touch mapped unmapped program; chown 101000:101000 *; chgrp 500 unmapped
-        chmod 2766 mapped unmapped; chmod 2776 program
+        arm() { chmod 2766 mapped unmapped; chmod 2776 program; }
         (cd /; exec unshare -U sleep 1000) & container=$!; trap 'kill $container' EXIT
         until [[ $(readlink /proc/$container/ns/user) != $(readlink /proc/self/ns/user) ]]; do sleep 0.01; done
         for map in uid_map gid_map; do echo 0 100000 65536 > /proc/$container/$map; done
-        echo more | nsenter -U -t $container tee -a * >/dev/null
-        stat -c %a mapped unmapped program";
-    assert_eq!(farm.shell(script), "2766\n766\n776\n");
+        arm; echo more | nsenter -U -t $container tee -a * >/dev/null; stat -c %a mapped unmapped program
+        arm; nsenter -U -t $container truncate -s 1 *; stat -c %a mapped unmapped program";
+    assert_eq!(farm.shell(script), "2766\n766\n776\n".repeat(2));
     farm.finish();
 }
 

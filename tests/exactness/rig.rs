@@ -42,7 +42,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Whether callers other than root are let in. A long run adds only these, since any scenario may have such callers.
+    /// Whether callers other than root are let in.
     fn serves_others(self) -> bool {
         !matches!(self, Self::PidNamespace | Self::NoPtrace | Self::NoHandles)
     }
@@ -135,14 +135,23 @@ pub fn judge_confined(nodes: usize, scenario: impl Fn(&Rig)) {
 
 /// The same as [`judge`] for a scenario with several users, and even a short run includes a container.
 pub fn judge_users(nodes: usize, scenario: impl Fn(&Rig)) {
-    judge_on(&[Kind::Ordinary, Kind::OldestKernel, Kind::Container], nodes, scenario);
+    judge_users_on(&[Kind::Ordinary, Kind::OldestKernel, Kind::Container], nodes, scenario);
 }
 
-/// The same on these kinds.
+/// The same on these kinds. A long run adds only those that let other users in.
+pub fn judge_users_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
+    judge_kinds(usual, Kind::serves_others, nodes, scenario);
+}
+
+/// The same as [`judge`] on these kinds. A long run adds all others.
 pub fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
+    judge_kinds(usual, |_| true, nodes, scenario);
+}
+
+fn judge_kinds(usual: &[Kind], is_possible: fn(Kind) -> bool, nodes: usize, scenario: impl Fn(&Rig)) {
     let is_chosen = |kind: &Kind| match std::env::var("ALLMEND_TEST_KINDS") {
         Ok(names) => names.split(',').any(|name| name == format!("{kind:?}")),
-        Err(_) => usual.contains(kind) || is_long() && kind.serves_others(),
+        Err(_) => usual.contains(kind) || is_long() && is_possible(*kind),
     };
     let (mut report, mut is_exact) = (String::new(), true);
     for kind in KINDS.into_iter().filter(is_chosen) {

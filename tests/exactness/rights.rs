@@ -120,6 +120,63 @@ fn a_callers_other_groups_count() {
 }
 
 #[test]
+fn a_caller_may_use_a_file_that_is_open_to_several_groups() {
+    judge_users(1, |rig| {
+        let path = rig.path(0, "file");
+        make(&path, 0, 7200, 0o640);
+        let team = [[8, 0, 4, 0], TEAM.to_le_bytes(), [16, 0, 4, 0], [255; 4], [32, 0, 0, 0], [255; 4]];
+        let acl = [&OPEN_ACL[..5], &team].concat();
+        sys::setxattr(&path, "system.posix_acl_access", acl.as_flattened(), XattrFlags::empty()).unwrap();
+        rig.check_eq(as_user(USER, &[], || fs::read(&path).is_ok()), false, "a stranger");
+        rig.check_eq(as_user(USER, &[TEAM], || fs::read(&path).is_ok()), true, "a member");
+    });
+}
+
+#[test]
+fn so_he_may_a_directory_that_another_node_is_busy_in() {
+    judge_users(2, |rig| {
+        let dir = rig.path(0, "dir");
+        fs::create_dir(&dir).unwrap();
+        let team = [[8, 0, 7, 0], TEAM.to_le_bytes(), [16, 0, 7, 0], [255; 4], [32, 0, 0, 0], [255; 4]];
+        let acl = [&OPEN_ACL[..5], &team].concat();
+        sys::setxattr(&dir, "system.posix_acl_access", acl.as_flattened(), XattrFlags::empty()).unwrap();
+        for round in 0..20 {
+            let [theirs, ours] = [0, 1].map(|node| rig.path(node, format!("dir/{round}")));
+            File::create(theirs.with_extension("a")).unwrap();
+            fs::create_dir(&theirs).unwrap();
+            let work = || {
+                let exchange = sys::RenameFlags::EXCHANGE;
+                [
+                    fs::write(ours.with_extension("b"), "frame").is_ok(),
+                    sys::renameat_with(CWD, ours.with_extension("a"), CWD, &ours, exchange).is_ok(),
+                    fs::remove_file(&ours).is_ok(),
+                ]
+            };
+            rig.check_eq(as_user(USER, &[], work), [false; 3], "a stranger");
+            rig.check_eq(as_user(USER, &[TEAM], work), [true; 3], "a member");
+        }
+    });
+}
+
+#[test]
+fn a_caller_may_act_as_an_owner_by_a_capability() {
+    judge_users(1, |rig| {
+        let path = rig.path(0, "file");
+        make(&path, 0, 0, 0o640);
+        rig.check_eq(as_user(USER, &[], || sys::chmod(&path, 0o600.into())), Err(Errno::PERM), "without it");
+        let outcome = in_parallel(1, |_| {
+            rustix::thread::set_keep_capabilities(true).unwrap();
+            become_user(USER, &[]);
+            let mut sets = rustix::thread::capabilities(None).unwrap();
+            sets.effective = rustix::thread::CapabilitySet::FOWNER;
+            rustix::thread::set_capabilities(None, sets).unwrap();
+            sys::chmod(&path, 0o600.into())
+        })[0];
+        rig.check_eq(outcome, Ok(()), "with it");
+    });
+}
+
+#[test]
 fn a_node_that_cannot_see_a_caller_lets_in_only_its_own_user() {
     judge_on(&[Kind::PidNamespace, Kind::NoPtrace, Kind::NoHandles], 1, |rig| {
         let is_blind = matches!(rig.kind, Kind::PidNamespace | Kind::NoPtrace | Kind::NoHandles);
