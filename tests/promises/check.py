@@ -2,7 +2,7 @@
 """Records what clients send and get back while nodes fail, and judges the record against docs/promises.md. See README.md.
 
     ALLMEND=target/release/allmend ./check.py DIR [--nodes 6] [--seconds 60] [--rounds 1] [--faults kill,pause] [--jobs saves,names]
-    ALLMEND=target/release/allmend ./check.py DIR --scene full      a script in place of random faults: see scenes.py
+    ALLMEND=target/release/allmend ./check.py DIR --scene full      a script in place of random faults: see scenes.py and aimed.py
     ./check.py DIR --local /var/tmp/a            the control: one local directory plays every node. It must pass
     ./check.py DIR --local /var/tmp/a,/var/tmp/b   nodes that never hear of each other. It must fail
     ./check.py DIR --judge                       judge the records in DIR again
@@ -11,13 +11,14 @@ Exit status: 0 no violation, 1 a violation, 2 it could not run. Needs root, ip, 
 """
 import argparse, glob, json, os, random, re, shutil, signal, subprocess, sys, threading, time, traceback
 sys.dont_write_bytecode = True
-import jobs, judge, scenes
+import aimed, jobs, judge, scenes
 
 ALLMEND, HERE, URL = os.environ.get("ALLMEND", "allmend"), os.path.dirname(os.path.abspath(__file__)), "iscsi://10.9.0.1:3260,10.9.0.1:3261"
 now, between, wait_for = time.monotonic, random.uniform, scenes.wait_for
 NODE_FAULTS = ["kill", "restart", "pause", "long-pause", "power-cut", "cut", "long-cut", "pair-cut", "disk-cut"]
 FAULTS = NODE_FAULTS + ["pause", "kill", "two", "disk-crash", "disk-stall", "failover"]
 BYTES, SIZES = ["read", "sendfile", "splice", "mmap"], ["seek", "fstat"]
+SCENES = scenes.SCENES | aimed.SCENES
 
 
 def plan(n):
@@ -99,7 +100,7 @@ class Run:
 
     def event(self, what, **facts): self.events.write(json.dumps(dict(what=what, at=now(), **facts)) + "\n")
     def disk(self, verb, *args, directory="disk"): return sh(ALLMEND, "disk", verb, "--dir", f"{self.dir}/{directory}", *args).stdout
-    def tool(self, verb, *args): return sh(ALLMEND, verb, URL, *args, ok=False)
+    def tool(self, verb, *args, program=ALLMEND): return sh(program, *verb.split(), URL, *args, ok=False)
     def generation(self): return int((now() - self.began) / jobs.PERIOD)
     def slots(self): return json.loads(sh(ALLMEND, "status", URL, "--json", ok=False).stdout or '{"slots": []}')["slots"]
     def admitted(self, node): return sum(i["counters"]["admitted"] for i in json.loads(self.disk("stats", "--json"))["initiators"] if i["address"].startswith(node.address + ":"))
@@ -259,9 +260,9 @@ if __name__ == "__main__":
                                       ("calm", 1, float, "the time between faults, likewise"), ("client-kills", 1.5, float, "a second"), ("preset", "nasty", str, "the disk's"),
                                       ("faults", FAULTS, items, ",".join(dict.fromkeys(FAULTS))), ("jobs", None, items, ",".join(plan(4))), ("local", None, items, "see above")]:
         parser.add_argument(f"--{name}", default=default, type=kind, help=text)
-    parser.add_argument("--judge", action="store_true"), parser.add_argument("--keep-disk", action="store_true"), parser.add_argument("--scene", choices=scenes.SCENES)
+    parser.add_argument("--judge", action="store_true"), parser.add_argument("--keep-disk", action="store_true"), parser.add_argument("--scene", choices=SCENES)
     opts = parser.parse_args()
-    SCENE = scenes.SCENES.get(opts.scene, scenes.Scene)
+    SCENE = SCENES.get(opts.scene, scenes.Scene)
     opts.jobs = opts.jobs or items(SCENE.loads or "") or [load for load in plan(4) if load not in ("fillers", "whole", "submitted", "rights", "thin")]
     if opts.local: opts.faults = []
     elif not opts.judge and not os.environ.get("CHECK_UNSHARED"): os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"CHECK_UNSHARED": "1"})
