@@ -264,7 +264,8 @@ def judge(directory):
         safe[m] = NEVER if cause["kind"] == "restart" and not e["code"] else cause["start"] - LOSS
         while (earlier := [f["start"] - LOSS for f in during(safe[m], struck[m], 1) if f["start"] - LOSS < safe[m] < NEVER and f is not cause and (m in f["mounts"] or not f["mounts"])]): safe[m] = min(earlier)
     for e in events["lost"]:
-        m = min((x for x in exits.values() if x["mount"].startswith(f"{e['node']}-") and x["at"] > e["returned"]), key=lambda x: x["at"], default=dict(mount=None))["mount"]
+        # The last mount that had begun by then. It may have ended already, since a client reads the clock after its call has returned.
+        m = f"{e['node']}-{sum(x['node'] == e['node'] and x['start'] < e['returned'] for x in events['mount'])}"
         note("D10" if safe.get(m) == NEVER else "D6", e["returned"] >= safe.get(m, NEVER), "model: a change is lost that had time to become durable", e, f"{m} was struck at {struck.get(m)}")
     for e in unexplained: note("F4 " + " ".join(KINDS.get(f["kind"], "") for f in during(e["at"], e["at"], 3)), False, "a node lost its mount for no reason", e, *during(e["at"], e["at"], 6))
     for f in faults:
