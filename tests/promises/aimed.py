@@ -94,8 +94,15 @@ class Silent(InTurn):
 
 
 class CutAppends(InTurn):
-    """An append of several requests is held up after its first, and another node appends meanwhile. A slow sector does the holding."""
+    """An append of several requests is held up after its first, and another node appends meanwhile. A slow sector does the holding.
+
+    Before that, jobs are killed in such appends."""
     loads, CASES = "frames", [[1500], [5000]]
+
+    def prepare(self):
+        for path in (f"{self.run.nodes[0].path}/killed{k}" for k in range(20)):
+            (job := Stepped(self.run)).ask("keep_appending", path), time.sleep(0.1), job.kill(), job.process.wait(30)
+            self.observe("C16 F7", (size := os.stat(path).st_size) % 600 == 0, "a killed job leaves a part of an append", size=size)
 
     def act(self, a, b, name, delay_ms):
         run, job, third = self.run, Stepped(self.run), next(it for it in self.run.nodes if it not in (a, b))

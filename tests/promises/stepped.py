@@ -90,6 +90,12 @@ def append_slowly(path, source):
     return os.writev(fd, [b"a"] * 256 + [memoryview(pages)[:1]] * 344)
 
 
+def keep_appending(path):
+    fd = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    print('"begun"', flush=True)
+    while True: os.writev(fd, [b"a"] * 600)
+
+
 def insert_rows(path, record):
     """Goes on until it is killed, by the scene or by SIGBUS. It writes down each row whose commit has returned."""
     with open(record, "a", buffering=1) as confirmed:
