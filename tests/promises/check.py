@@ -128,9 +128,9 @@ class Run:
         return process
 
     def client(self, node, uid, *job):
-        prefix = f"{self.dir}/calls/{job[0]}.{node.name}"
-        process = self.spawn("clients", sys.executable, "-BS", f"{HERE}/jobs.py", json.dumps([prefix, node.root, uid, self.began, opts.pace, job]), pass_fds=[node.root])
-        process.record, process.mount, process.killed, process.where, process.born = f"{prefix}.{process.pid}", node.name, None, None, time.time()
+        record = f"{self.dir}/calls/{job[0]}.{node.name}.{time.monotonic_ns()}"  # A pid can come round again within a round.
+        process = self.spawn("clients", sys.executable, "-BS", f"{HERE}/jobs.py", json.dumps([record, node.root, uid, self.began, opts.pace, job]), pass_fds=[node.root])
+        process.record, process.mount, process.killed, process.where, process.born = record, node.name, None, None, time.time()
         return process
 
     def idle(self, client): return time.time() - (os.path.getmtime(client.record) if os.path.exists(client.record) else client.born)

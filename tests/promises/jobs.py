@@ -481,8 +481,8 @@ def audit(_, generations, nodes):
 
 
 if __name__ == "__main__":
-    prefix, root, uid, began, pace, (job, *args) = json.loads(sys.argv[1])
-    record, scratch, pipe, held = os.open(f"{prefix}.{os.getpid()}", O_WRONLY | O_CREAT, 0o644), os.memfd_create(""), os.pipe(), []
+    record_path, root, uid, began, pace, (job, *args) = json.loads(sys.argv[1])
+    record, scratch, pipe, held = os.open(record_path, O_WRONLY | O_CREAT | O_EXCL, 0o644), os.memfd_create(""), os.pipe(), []
     buffer_at = libc.mmap(0, 65536, 3, 0x22, -1, 0)
     buffer = memoryview((ctypes.c_char * 65536).from_address(buffer_at)).cast("B")
     os.umask(0)
