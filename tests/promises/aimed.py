@@ -3,6 +3,7 @@
 They follow the rules of `scenes.py`.
 """
 import contextlib, glob, itertools, json, os, random, re, select, signal, sqlite3, subprocess, sys, time
+from concurrent.futures import ThreadPoolExecutor
 import trials
 from scenes import ALLMEND, BLOCK, Aside, HeldWrites, Model, NotSet, Scene, Upgrade, now
 
@@ -70,7 +71,7 @@ class Silent(InTurn):
     def prepare(self):
         for count, size in self.LARGE, self.MANY, self.SMALL:
             os.mkdir(top := f"{self.run.nodes[0].path}/{count}x{size}")
-            for k in range(count): self.end_with(f"{top}/{k}", size, b"old")
+            with ThreadPoolExecutor(32) as pool: list(pool.map(lambda k: self.end_with(f"{top}/{k}", size, b"old"), range(count)))
 
     def end_with(self, path, size, data):
         os.pwrite(fd := os.open(path, os.O_WRONLY | os.O_CREAT), data, size - 3), os.close(fd)
@@ -205,24 +206,25 @@ class WrongDisk(Aside):
         def written():
             """The bytes of the disk's sparse files, by block."""
             blocks = {}
-            for path in (it for it in glob.glob(f"{self.run.dir}/aside/**", recursive=True) if os.path.getsize(it) >= 1 << 30):
+            for path in glob.glob(f"{self.run.dir}/aside/stripe-*"):
                 with open(path, "rb", buffering=0) as file:
                     while not trials.refusal(file.seek, file.tell(), os.SEEK_DATA):
                         if (data := file.read(BLOCK)) != bytes(BLOCK): blocks[path, file.tell()] = data
             return blocks
         done = self.run.tool("check-disk")
         self.observe("O11", done.returncode == 1 and all(it.alive() for it in self.run.nodes), "`check-disk` tries a mounted volume", said=done.stdout[-300:] + done.stderr[-300:])
-        if not (before := written()): raise NotSet("the disk's files were not found")
-        done = self.tool("check-disk", "--nodes", 16)
-        self.observe("O11", not done.returncode and written() == before, "`check-disk` fails a sound disk, or changes it", said=done.stdout[-600:] + done.stderr[-300:])
-        for fault in "refuses_resets", "refuses_takeovers":
-            self.faults(f"{fault}=true")
-            done, made = self.tool("check-disk"), self.tool("mkfs", "--force")
-            self.observe("O1 O11", done.returncode and "LACKS" in done.stdout and made.returncode and written() == before, f"a disk with `{fault}` is taken", said=done.stdout[-600:] + made.stderr[-300:])
-            self.faults(f"{fault}=false")
-        node, top = self.mount("a")
-        self.observe("O11", node.poll() is None and trials.read(f"{top}/frame") == b"frame", "a volume does not mount after `check-disk`")
-        node.terminate(), node.wait(60)
+        for fault in None, "refuses_resets", "refuses_takeovers":
+            self.serve(*["--fault", f"{fault}=true"] * bool(fault))
+            if not (before := written()): raise NotSet("the disk's files were not found")
+            done = self.tool("check-disk", "--nodes", 16)
+            self.observe("O11", bool(done.returncode) == ("LACKS" in done.stdout) == bool(fault), f"`check-disk` misjudges a disk with {fault or 'no fault'}", said=done.stdout[-600:] + done.stderr[-300:])
+            self.observe("O11", written() == before, "`check-disk` changes the disk")
+            if fault:
+                self.observe("O1", is_refused := self.tool("mkfs", "--force").returncode, f"`mkfs` takes a disk with {fault}")
+                if not is_refused: return
+            node, top = self.mount("a")
+            self.observe("O1 O11", node.poll() is None and trials.read(f"{top}/frame") == b"frame", "a volume does not outlast the trials of its disk")
+            node.terminate(), node.wait(60)
 
     def impostor(self):
         ours = f"farm:{random.randbytes(12).hex()}\n"

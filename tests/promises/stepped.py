@@ -4,9 +4,10 @@ Each line of its input is [function, argument, ...], and it answers with a line:
 It keeps its descriptors and mappings until it is killed, since a close would confirm what the scene wants to see confirmed otherwise.
 """
 import ctypes, errno, fcntl, json, mmap, os, shutil, sqlite3, subprocess, sys, threading, time
+from concurrent.futures import ThreadPoolExecutor
 from jobs import aio, libc, raw
 
-MIB, kept = 1 << 20, {}
+MIB, MADV_POPULATE_READ, kept = 1 << 20, 22, {}
 
 
 def answer(fn, *arguments):
@@ -56,12 +57,14 @@ def run_and_replace(here, there):
 
 def map_all(top, count):
     """Reads every page of the files 0 to count - 1 in. Every hundredth stays open, for `look`."""
-    for k in range(count):
+    def map_one(k):
         size = os.fstat(fd := os.open(f"{top}/{k}", os.O_RDONLY)).st_size
-        address = raw(libc.mmap(0, size, mmap.PROT_READ, mmap.MAP_SHARED | mmap.MAP_POPULATE, fd, 0))
+        address = raw(libc.mmap(0, size, mmap.PROT_READ, mmap.MAP_SHARED, fd, 0))
+        raw(libc.madvise(ctypes.c_long(address), ctypes.c_long(size), MADV_POPULATE_READ))
         assert ctypes.string_at(address + size - 3, 3) == b"old"
         if k % 100: os.close(fd)
         else: kept[k] = fd, address, size
+    with ThreadPoolExecutor(32) as pool: list(pool.map(map_one, range(count)))
     return "mapped"
 
 
