@@ -18,6 +18,7 @@ mod outages;
 mod partitions;
 mod recovery;
 mod slowness;
+mod status;
 mod tenant;
 mod terms;
 mod unproved_fences;
