@@ -79,11 +79,16 @@ impl Rig {
 
     /// Tells the person watching, and the run's own log, what is happening.
     pub fn say(&self, what: &str) {
+        eprint!("{}", self.log("torture", what));
+    }
+
+    /// Adds `what` to the log called `name`, behind the time, and returns that line.
+    fn log(&self, name: &str, what: &str) -> String {
         use std::io::Write;
         let line = format!("{:>14}  {what}\n", Seconds(self.clock.now()).to_string());
-        eprint!("{line}");
-        let log = fs::File::options().create(true).append(true).open(self.cluster.launcher.log("torture"));
-        let _also_on_the_screen = log.and_then(|mut log| log.write_all(line.as_bytes()));
+        let log = fs::File::options().create(true).append(true).open(self.cluster.launcher.log(name));
+        let _no_check_reads_it = log.and_then(|mut log| log.write_all(line.as_bytes()));
+        line
     }
 
     /// Records an observation of `promise`.

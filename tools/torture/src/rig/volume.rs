@@ -1,9 +1,11 @@
 //! The commands that look at the volume as a whole: mkfs, status, fence, grow and fsck.
 
+use std::fs::File;
 use std::net::SocketAddr;
 use std::process::Command;
 use std::time::Duration;
 
+use allmend_rig::Launcher;
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
@@ -41,6 +43,11 @@ impl Slot {
     }
 }
 
+/// The indented JSON in a command's `output`, and the other lines.
+fn split_output(output: &str) -> (String, String) {
+    output.split_inclusive('\n').partition(|line| line.starts_with(['{', ' ', '}']))
+}
+
 impl Rig {
     pub fn format(&mut self) -> Result<()> {
         let (slots, journal_size) = (self.options.slots() as usize, self.options.journal_size.to_string());
@@ -51,11 +58,20 @@ impl Rig {
         self.cluster.volume_command(verb, &self.url(), options)
     }
 
+    /// A recovery is dated by these runs. So `logs/status-runs.log` says where the time of each went, and has its warnings.
     pub(super) fn status(&mut self) -> Result<Vec<Slot>> {
         let mut command = self.command("status", &["--json"]);
-        command.env("ALLMEND_LOG", "off");
-        let (_, output) = self.cluster.run("status", command, PATIENCE)?;
-        Ok(serde_json::from_str::<Status>(&output).with_context(|| format!("status said: {output}"))?.slots)
+        command.env("ALLMEND_LOG", "warn");
+        self.log("status-runs", "starting");
+        File::create(self.cluster.launcher.log("status"))?;
+        let process = self.cluster.start("status", command)?;
+        self.log("status-runs", "running");
+        let (exit, output) = (process.wait_for_exit(PATIENCE), process.log());
+        let (json, warnings) = split_output(&output);
+        let ending = exit.map_or("has not ended".into(), |exit| format!("ended with {exit}"));
+        self.log("status-runs", format!("{ending}\n{warnings}").trim_end());
+        ensure!(exit.is_some(), "status did not end within {PATIENCE:?}; see logs/status-runs.log");
+        Ok(serde_json::from_str::<Status>(&json).with_context(|| format!("status said: {output}"))?.slots)
     }
 
     /// Whether every active node has as many registrations as a mount takes by default.
@@ -105,4 +121,11 @@ impl Rig {
         });
         Ok(())
     }
+}
+
+#[test]
+fn warnings_are_kept_apart_from_the_json() {
+    let (json, warnings) = split_output("2027 WARN {early}\n{\n  \"slots\": []\n}\n2027 WARN late\n");
+    assert!(serde_json::from_str::<Status>(&json).unwrap().slots.is_empty());
+    assert_eq!(warnings, "2027 WARN {early}\n2027 WARN late\n");
 }
