@@ -35,6 +35,8 @@ pub enum Feature {
     DrainMarks,
     /// Everybody looks for its fence in the view and the superblock too, so no one sector must be able to show it.
     SectorBypass,
+    /// A ledger lists blocks that the disk will not write, which no file or pool may have again.
+    RetiredBlocks,
 }
 
 /// What there is to know of a [`Feature`].
@@ -52,7 +54,7 @@ pub struct About {
 
 impl Feature {
     /// Those that this program knows.
-    pub const ALL: &[Self] = &[Self::StatedLeases, Self::DrainMarks, Self::SectorBypass];
+    pub const ALL: &[Self] = &[Self::StatedLeases, Self::DrainMarks, Self::SectorBypass, Self::RetiredBlocks];
 
     /// Its name, its gain and its numbers.
     pub const fn about(self) -> About {
@@ -71,6 +73,12 @@ impl Feature {
                 9,
                 9,
                 "a control sector that cannot be written stops no recovery, and a view no repair",
+            ),
+            Self::RetiredBlocks => (
+                "retired-blocks",
+                10,
+                9,
+                "a sector that goes bad at the edge of a hole does not stop its file",
             ),
         };
         About { name, gain, protocol, bit }

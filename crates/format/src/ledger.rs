@@ -1,7 +1,7 @@
-//! A slot's ledger: the free space in its pool, and its orphans.
+//! A slot's ledger: the free space in its pool, its orphans, and the bad blocks that it has retired.
 //!
 //! Every block of a group's space is in exactly one place: clear in a bitmap, in one ledger's
-//! pool, or in one file. An orphan is a file with work outstanding: with no links it is to be
+//! pool, retired, or in one file. An orphan is a file with work outstanding: with no links it is to be
 //! deleted, and otherwise it is to be trimmed to its size, or has a prepared link to be resolved.
 
 use zerocopy::little_endian::{I64, U32, U64};
@@ -33,13 +33,13 @@ pub struct Summary {
     pub files: I64,
     /// How many pages after the first have been written.
     pub further_pages: U32,
-    /// How many cells are filled, over all pages.
+    /// How many cells hold an [`Entry`], over all pages.
     pub entries: U32,
     /// The version that this page had when a thin disk was last told that the slot's journal is free.
     unmapped_at: U64,
 }
 
-/// What a filled cell says.
+/// What a cell holds, and another slot may take over.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Entry {
     /// These blocks are in the pool.
@@ -48,7 +48,7 @@ pub enum Entry {
     Orphan(FileId),
 }
 
-/// Room for one [`Entry`]. All zeros when empty.
+/// Room for one [`Entry`] or one retired block. All zeros when empty.
 #[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
 #[repr(transparent)]
 pub struct Cell([U64; 2]);
@@ -57,10 +57,25 @@ impl Cell {
     /// Marks space. A file's id never has this bit.
     const SPACE: u64 = 1 << 63;
 
-    /// What the cell says.
+    /// With [`Self::SPACE`], marks a retired block. No block's number has this bit.
+    const RETIRED: u64 = Self::SPACE | 1 << 62;
+
+    /// The cell for a `block` that the disk will not write. It stays in its ledger for good, and counts as used.
+    pub fn retiring(block: BlockAddr) -> Self {
+        Self([(block.0 | Self::RETIRED).into(), 1.into()])
+    }
+
+    /// The block that the cell retires, if it does.
+    pub fn retired(self) -> Option<BlockAddr> {
+        let word = self.0[0].get();
+        (word & Self::RETIRED == Self::RETIRED).then_some(BlockAddr(word & !Self::RETIRED))
+    }
+
+    /// The cell's entry, unless it is empty or retires a block.
     pub fn get(self) -> Option<Entry> {
         match self.0.map(U64::get) {
             [0, _] => None,
+            _ if self.retired().is_some() => None,
             [start, blocks] if start & Self::SPACE != 0 => {
                 Some(Entry::Space(Extent { start: BlockAddr(start & !Self::SPACE), blocks }))
             }
@@ -70,7 +85,13 @@ impl Cell {
 
     /// Fills or empties the cell.
     pub fn set(&mut self, entry: Option<Entry>) {
-        *self = match entry {
+        *self = entry.into();
+    }
+}
+
+impl From<Option<Entry>> for Cell {
+    fn from(entry: Option<Entry>) -> Self {
+        match entry {
             None => Self([0.into(); 2]),
             Some(Entry::Space(extent)) => Self([(extent.start.0 | Self::SPACE).into(), extent.blocks.into()]),
             Some(Entry::Orphan(file)) => zerocopy::transmute!(file),

@@ -108,7 +108,7 @@ impl Fs {
     pub async fn setattr_for(&self, file: FileId, change: SetAttr, caller: &dyn Caller) -> Result<Attr> {
         let set = self.with_space(async |space| {
             let (locked, _access) = match change {
-                SetAttr { size: Some(size), .. } => (self.resizable(file, size).await?, None),
+                SetAttr { size: Some(size), .. } => (self.resizable(file, size, space).await?, None),
                 SetAttr { permissions: None, uid: None, gid: None, is_empty_chown: false, .. } => {
                     (self.exclusive(file).await?, None)
                 }

@@ -13,6 +13,8 @@ pub(crate) enum Claimant {
     /// An inode or a tree node. The block names its owner, so this claim is proven.
     Metadata(FileNumber),
     Data(FileNumber),
+    /// A bad block that the slot's ledger keeps out of use.
+    Retired(Slot),
     Pool(Slot),
 }
 
@@ -112,6 +114,7 @@ impl Census {
         match claimant {
             Claimant::Metadata(file) => format!("the metadata of inode {}", self[file].id),
             Claimant::Data(file) => format!("the data of inode {}", self[file].id),
+            Claimant::Retired(slot) => format!("the retired blocks of slot {slot}"),
             Claimant::Pool(slot) => format!("the pool of slot {slot}"),
         }
     }

@@ -277,6 +277,10 @@ fn ledger(block: &Block, out: &mut dyn Write) -> io::Result<()> {
     let (summary, cells) = (block.ledger().summary, &block.ledger().cells);
     writeln!(out, "used blocks {}, files {}", summary.used_blocks, summary.files)?;
     writeln!(out, "further pages {}, entries {}", summary.further_pages, summary.entries)?;
+    cells
+        .iter()
+        .filter_map(|cell| cell.retired())
+        .try_for_each(|block| writeln!(out, "  retired: block {block}"))?;
     cells.iter().filter_map(|cell| cell.get()).try_for_each(|entry| match entry {
         Entry::Space(extent) => writeln!(out, "  pool: {}", Subject::Blocks(extent)),
         Entry::Orphan(file) => writeln!(out, "  orphan: inode {file:?}"),

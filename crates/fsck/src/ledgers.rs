@@ -1,4 +1,4 @@
-//! The slots' ledgers: their pools become claims, and their orphans join the census.
+//! The slots' ledgers: their pools and retired blocks become claims, and their orphans join the census.
 //!
 //! An orphan's cell may outlive the work that it stands for, when another node did that work. Such
 //! a cell is not damage, and its owner drops it when it next looks.
@@ -76,6 +76,14 @@ impl Ledger<'_> {
                     self.census[number].listed = true;
                 }
                 _ => self.flaw(Problem::Ledger, format_args!("ledger page {addr} lists blocks of no group")),
+            }
+        }
+        for bad in block.ledger().cells.iter().filter_map(|cell| cell.retired()) {
+            match superblock.group_of(bad.into()) {
+                Some(_) => self.census.claims.push(Claim::new(bad.into(), Claimant::Retired(self.slot))),
+                None => {
+                    self.flaw(Problem::Ledger, format_args!("ledger page {addr} retires a block of no group"))
+                }
             }
         }
         Some(block)

@@ -35,8 +35,10 @@ pub struct Usage {
     pub directories: u64,
     /// How many of them wait to be deleted or trimmed, which the next mount will do.
     pub orphans: u64,
-    /// The blocks that files have, their inodes among them.
+    /// The blocks that files have, their inodes among them, and the retired ones.
     pub used_blocks: u64,
+    /// Blocks that are kept out of use because the disk would not write them.
+    pub retired_blocks: u64,
     /// Free blocks that slots keep at hand.
     pub pooled_blocks: u64,
     /// The blocks that files could have in all.
@@ -71,10 +73,14 @@ impl fmt::Display for Report {
             writeln!(f, "node {node} had died: fenced it and replayed its journal")?;
         }
         write!(f, "{}", self.found)?;
-        let Usage { files, directories, orphans, used_blocks, pooled_blocks, space_blocks } = self.usage;
+        let Usage { files, directories, orphans, used_blocks, retired_blocks, pooled_blocks, space_blocks } =
+            self.usage;
         if self.walked {
             writeln!(f, "{files} files ({directories} directories, {orphans} orphans)")?;
             writeln!(f, "{used_blocks} of {space_blocks} blocks used, {pooled_blocks} free ones in pools")?;
+            if retired_blocks > 0 {
+                writeln!(f, "{retired_blocks} blocks that the disk would not write are retired")?;
+            }
         } else {
             writeln!(f, "the files cannot be checked before that is mended")?;
         }

@@ -166,7 +166,7 @@ impl Uses {
                 Claimant::Metadata(file) => {
                     metadata.extend(current(file).map(|it| (claim.extent().start, it)))
                 }
-                Claimant::Pool(_) => {}
+                Claimant::Retired(_) | Claimant::Pool(_) => {}
             }
         }
         let of_files = images.iter().filter(|image| !image.owner().as_file().is_directory()).flat_map(items);

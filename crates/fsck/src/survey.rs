@@ -103,6 +103,10 @@ fn add_up(volume: &Volume, census: &Census) -> Usage {
     for claim in &census.claims {
         match claim.by() {
             Claimant::Pool(_) => usage.pooled_blocks += claim.extent().blocks,
+            Claimant::Retired(_) => {
+                usage.retired_blocks += 1;
+                usage.used_blocks += 1;
+            }
             Claimant::Metadata(_) | Claimant::Data(_) => usage.used_blocks += claim.extent().blocks,
         }
     }

@@ -15,6 +15,7 @@ mod presence;
 mod punch;
 mod question;
 mod read;
+mod relocate;
 mod resize;
 mod running;
 mod set_aside;

@@ -6,13 +6,16 @@
 //! file, so that the blocks come back even if nobody does.
 //!
 //! A hole that cannot be finished would stop every write to its file. So none is recorded before the disk has taken a write
-//! to its edges, and a truncate that cuts off all of a hole drops the record instead of finishing it. A write that
-//! lies wholly past such a hole goes on beside the record.
+//! to its edges, and a truncate that cuts off all of a hole drops the record instead of finishing it. An edge that
+//! goes bad later is moved to another block (see `relocate`), which is the one case that takes space. If that cannot be
+//! done, a write that lies wholly past the hole goes on beside the record.
 
 use std::ops::{ControlFlow, Range};
 
+use allmend_device::Error::{Medium, NoSpace};
 use allmend_format::inode::{Flag, Hole};
 use allmend_format::item::Mapping;
+use bytes::Bytes;
 
 use super::BLOCK;
 use crate::inode::tree::Tree;
@@ -107,7 +110,19 @@ impl Fs {
         if !edit.clear_blocks(inner_blocks(&bytes), locked.fields().hole.keeps_blocks != 0).await? {
             return Ok(());
         }
-        self.store_as_read(locked, edges(&bytes).map(|edge| edge.start / BLOCK)).await?;
+        let blocks = || edges(&bytes).map(|edge| edge.start / BLOCK);
+        match self.store_as_read(locked, blocks()).await {
+            Err(Error::Disk(Medium(_))) if self.can_relocate() => {
+                if let Some((bad, data)) = self.store_until_refused(locked, blocks()).await? {
+                    return if edit.is_full() {
+                        Ok(())
+                    } else {
+                        Box::pin(self.relocate(edit, locked, bad, data)).await
+                    };
+                }
+            }
+            stored => stored?,
+        }
         edit.fields().hole = Hole::default();
         // If a crash brought the record back, it would hide a part of a later write.
         edit.precedes_data = true;
@@ -120,7 +135,7 @@ impl Fs {
     async fn expect_writable_edges(&self, locked: &Exclusive, bytes: &Range<u64>) -> Result<()> {
         match self.store_as_read(locked, edges(bytes).map(|edge| edge.start / BLOCK)).await {
             // That passes, and the hole may be what makes room.
-            Err(Error::Disk(allmend_device::Error::NoSpace)) => Ok(()),
+            Err(Error::Disk(NoSpace)) => Ok(()),
             stored => stored,
         }
     }
@@ -132,20 +147,47 @@ impl Fs {
     /// Overwrites those of the `blocks` that are written with what they read as, and so stores the zeros that stand in
     /// for some of their bytes.
     async fn store_as_read(&self, locked: &Exclusive, blocks: impl IntoIterator<Item = u64>) -> Result<()> {
-        let mut writes = Vec::new();
-        for index in blocks {
-            let mapping = Tree::of(self, locked).mappings(index..index + 1).await?.pop();
-            if let Some(mapping) = mapping.filter(|mapping| mapping.written) {
-                let block = self.read_stored(locked, index * BLOCK..(index + 1) * BLOCK).await?;
-                writes.push((mapping.extent.start.offset(), block));
-            }
-        }
+        let read = self.read_written(locked, blocks).await?;
+        let writes =
+            Vec::from_iter(read.into_iter().map(|(block, data)| (block.extent.start.offset(), data)));
         if writes.is_empty() {
             return Ok(());
         }
         // Otherwise a crash could leave the zeros and take back their cause.
         self.journal.durable(locked.last_change.get()).await?;
         self.write_data(locked, &writes, None).await
+    }
+
+    /// Like [`Fs::store_as_read`], one block at a time. Returns the first that the disk refuses, and what it reads as.
+    async fn store_until_refused(
+        &self,
+        locked: &Exclusive,
+        blocks: impl IntoIterator<Item = u64>,
+    ) -> Result<Option<(Mapping, Bytes)>> {
+        self.journal.durable(locked.last_change.get()).await?;
+        for (block, data) in self.read_written(locked, blocks).await? {
+            match self.write_data(locked, &[(block.extent.start.offset(), data.clone())], None).await {
+                Err(Error::Disk(Medium(_))) => return Ok(Some((block, data))),
+                written => written?,
+            }
+        }
+        Ok(None)
+    }
+
+    /// Those of the `blocks` that are written, each with what it reads as.
+    async fn read_written(
+        &self,
+        locked: &Exclusive,
+        blocks: impl IntoIterator<Item = u64>,
+    ) -> Result<Vec<(Mapping, Bytes)>> {
+        let mut found = Vec::new();
+        for index in blocks {
+            let mapping = Tree::of(self, locked).mappings(index..index + 1).await?.pop();
+            if let Some(mapping) = mapping.filter(|mapping| mapping.written) {
+                found.push((mapping, self.read_stored(locked, index * BLOCK..(index + 1) * BLOCK).await?));
+            }
+        }
+        Ok(found)
     }
 }
 

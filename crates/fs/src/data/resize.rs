@@ -48,7 +48,7 @@ impl Fs {
         let (mut from, mut growth, has_hole) = (Some(offset), Growth::default(), Cell::new(false));
         while let Some(start) = from {
             let step = async |space: &Reservation| {
-                let locked = self.growable(handle.file()).await?;
+                let locked = self.growable(handle.file(), space).await?;
                 self.write_back(&locked).await?;
                 self.drop_privileges(&locked, caller, space).await?;
                 failpoint("fs.allocate.locked").await;

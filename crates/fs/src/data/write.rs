@@ -42,8 +42,8 @@ impl Fs {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
-            let locked = match self.growable(handle.file()).await {
-                Err(error @ Error::Disk(_)) if !is_last => {
+            let locked = match self.growable(handle.file(), space).await {
+                Err(error @ (Error::Disk(_) | Error::NoSpace)) if !is_last => {
                     Box::pin(self.past_its_hole(handle.file(), at)).await?.ok_or(error)?
                 }
                 locked => locked?,
@@ -121,13 +121,14 @@ impl Fs {
         Ok(())
     }
 
-    /// Locks a regular file, and sees to it that no old contents lie past its size, or in a hole.
-    pub(crate) async fn growable(&self, file: FileId) -> Result<Exclusive> {
-        self.resizable(file, u64::MAX).await
+    /// Locks a regular file, and sees to it that no old contents lie past its size, or in a hole. It needs `space`
+    /// only to move a hole's edge off a bad sector.
+    pub(crate) async fn growable(&self, file: FileId, space: &Reservation) -> Result<Exclusive> {
+        self.resizable(file, u64::MAX, space).await
     }
 
     /// The same for a caller of [`Fs::resize`]. A hole that the new `size` cuts off is left for that to drop.
-    pub(crate) async fn resizable(&self, file: FileId, size: u64) -> Result<Exclusive> {
+    pub(crate) async fn resizable(&self, file: FileId, size: u64, space: &Reservation) -> Result<Exclusive> {
         loop {
             let locked = self.exclusive_contents(file).await?;
             locked.expect_regular()?;
@@ -137,8 +138,8 @@ impl Fs {
             if !locked.fields().has(Flag::Trimming) && hole.is_none() {
                 return Ok(locked);
             }
-            let space = Reservation::empty(&self.pool);
-            let mut edit = Edit::new(self, &locked, &space);
+            let none = Reservation::empty(&self.pool);
+            let mut edit = Edit::new(self, &locked, if hole.is_some() { space } else { &none });
             match hole {
                 Some(bytes) => Box::pin(self.finish_hole(&mut edit, &locked, bytes)).await?,
                 None => Box::pin(edit.finish_trimming(&locked)).await?,

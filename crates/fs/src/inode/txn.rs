@@ -60,6 +60,8 @@ pub(crate) struct Edit<'a> {
     freed_nodes: Vec<BlockAddr>,
     /// The blocks that the file loses, those of `freed_nodes` included.
     freed: Vec<Extent>,
+    /// A bad block that it loses too, and that nobody gets.
+    retired: Option<BlockAddr>,
 }
 
 impl<'a> Edit<'a> {
@@ -104,6 +106,7 @@ impl<'a> Edit<'a> {
             created_nodes: Vec::new(),
             freed_nodes: Vec::new(),
             freed: Vec::new(),
+            retired: None,
         }
     }
 
@@ -165,6 +168,12 @@ impl<'a> Edit<'a> {
         self.freed.push(extent);
     }
 
+    /// Takes a bad `block` away from the file, and out of use for good.
+    pub fn retire(&mut self, block: BlockAddr) {
+        self.add_blocks(-1);
+        assert!(self.retired.replace(block).is_none(), "an edit retires one block at most");
+    }
+
     /// A new, empty tree node. It takes the block of one that this edit has freed, if there is any, which needs no space
     /// and changes no page of the ledger.
     pub fn new_node(&mut self, level: u8) -> Result<Block> {
@@ -196,6 +205,7 @@ impl<'a> Edit<'a> {
         let file = self.file();
         self.claims.iter().for_each(|claim| ledger.spend(claim.extent()));
         self.freed.iter().for_each(|extent| ledger.regain(*extent));
+        self.retired.inspect(|block| ledger.retire(*block));
         match self.fate {
             Fate::Unchanged => {}
             Fate::Listed => {
@@ -278,8 +288,12 @@ impl InodeCache {
         let ledger = self.ledger.borrow();
         let listed =
             edits.iter().filter(|edit| edit.fate == Fate::Listed && !ledger.lists(edit.file())).count();
-        let freed: usize =
-            edits.iter().map(|edit| edit.freed.len() + usize::from(edit.fate == Fate::Deleted)).sum();
+        let freed: usize = edits
+            .iter()
+            .map(|edit| {
+                edit.freed.len() + edit.retired.iter().len() + usize::from(edit.fate == Fate::Deleted)
+            })
+            .sum();
         let taken = edits.iter().flat_map(|edit| &edit.claims).map(Claim::extent);
         if listed + freed + taken.clone().count() > 0 && !edits.iter().any(|edit| edit.is_owed) {
             self.expect_room(listed > 0)?;

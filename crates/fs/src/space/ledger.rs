@@ -5,14 +5,17 @@
 
 use std::collections::BTreeSet;
 
-use allmend_format::ledger::{Entry, PAGE_CELLS, Summary};
-use allmend_format::{Block, BlockKind, Damage, Extent, FileId, Slot, Superblock};
+use allmend_format::ledger::{Cell, Entry, PAGE_CELLS, Summary};
+use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId, Slot, Superblock};
 use allmend_journal::Change;
 use rustc_hash::FxHashMap;
 
 use super::Allocator;
 use super::extent_set::{Delta, ExtentSet};
 use crate::{Error, Result};
+
+/// Retired blocks may take one cell in so many. The others are needed for the pool and the orphans.
+const CELLS_PER_RETIRED_BLOCK: usize = 64;
 
 /// What one slot's ledger lists: the extents of its pool, and its orphans.
 #[derive(Clone)]
@@ -34,6 +37,8 @@ struct Cells {
     filled: FxHashMap<Entry, usize>,
     /// The empty cells. The lowest is used first, which keeps a transaction to few pages.
     vacant: BTreeSet<usize>,
+    /// How many cells retire a block. They are neither `filled` nor `vacant`.
+    retired: usize,
 }
 
 impl Ledger {
@@ -46,6 +51,7 @@ impl Ledger {
             changed_pages: BTreeSet::new(),
             filled: FxHashMap::default(),
             vacant: BTreeSet::new(),
+            retired: 0,
         };
         Self {
             space: ExtentSet::default(),
@@ -72,6 +78,10 @@ impl Ledger {
     /// Takes in the next page that was read, and checks its entries.
     fn index(&mut self, allocator: &Allocator, page: Block) -> Result<(), Damage> {
         for (cell, number) in page.ledger().cells.iter().zip(self.pages() * PAGE_CELLS..) {
+            if cell.retired().is_some() {
+                self.cells.retired += 1;
+                continue;
+            }
             let Some(entry) = cell.get() else {
                 self.cells.vacant.insert(number);
                 continue;
@@ -102,9 +112,9 @@ impl Ledger {
         self.cells.pages.first()
     }
 
-    /// How many cells it can have.
+    /// How many entries it can have.
     pub fn capacity(&self) -> usize {
-        self.cells.superblock.ledger_pages as usize * PAGE_CELLS
+        self.cells.superblock.ledger_pages as usize * PAGE_CELLS - self.cells.retired
     }
 
     /// How many cells are filled.
@@ -172,6 +182,17 @@ impl Ledger {
         *used = used.get().wrapping_sub_unsigned(extent.blocks).into();
     }
 
+    pub fn may_retire(&self) -> bool {
+        self.cells.retired < self.capacity() / CELLS_PER_RETIRED_BLOCK
+    }
+
+    /// Records that `block` has left a file, and goes to no pool. It still counts as used.
+    pub fn retire(&mut self, block: BlockAddr) {
+        let number = self.cells.take_vacant();
+        self.cells.retired += 1;
+        self.cells.set(number, Cell::retiring(block));
+    }
+
     pub fn add_files(&mut self, count: i64) {
         let files = &mut self.cells.summary_mut().files;
         *files = files.get().wrapping_add(count).into();
@@ -234,6 +255,12 @@ impl Cells {
     }
 
     fn fill(&mut self, entry: Entry) {
+        let number = self.take_vacant();
+        self.filled.insert(entry, number);
+        self.set(number, Some(entry).into());
+    }
+
+    fn take_vacant(&mut self) -> usize {
         if self.vacant.is_empty() {
             let number = self.pages.len();
             assert!(number < self.superblock.ledger_pages as usize, "a transaction first sees that it fits");
@@ -241,21 +268,19 @@ impl Cells {
             self.pages.push(Block::new(BlockKind::Ledger, self.superblock.volume, addr, self.slot.into()));
             self.vacant.extend(number * PAGE_CELLS..(number + 1) * PAGE_CELLS);
         }
-        let number = self.vacant.pop_first().expect("a page was just added");
-        self.filled.insert(entry, number);
-        self.set(number, Some(entry));
+        self.vacant.pop_first().expect("a page was just added")
     }
 
     fn vacate(&mut self, entry: Entry) {
         if let Some(number) = self.filled.remove(&entry) {
             self.vacant.insert(number);
-            self.set(number, None);
+            self.set(number, None.into());
         }
     }
 
-    fn set(&mut self, number: usize, entry: Option<Entry>) {
+    fn set(&mut self, number: usize, cell: Cell) {
         self.changed_pages.insert(number / PAGE_CELLS);
-        self.pages[number / PAGE_CELLS].ledger_mut().cells[number % PAGE_CELLS].set(entry);
+        self.pages[number / PAGE_CELLS].ledger_mut().cells[number % PAGE_CELLS] = cell;
     }
 
     fn summary_mut(&mut self) -> &mut Summary {

@@ -20,6 +20,7 @@ mod owners;
 mod prefetching;
 mod punching;
 mod read_errors;
+mod retired_blocks;
 mod rig;
 mod room_to_replay;
 mod runaways;

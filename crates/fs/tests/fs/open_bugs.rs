@@ -7,7 +7,6 @@ use allmend_disk::{Faults, SlowRange};
 use allmend_env::{known_bug, sim, sleep, timeout};
 use allmend_fs::{Plan, WriteAt, read_superblock};
 
-use crate::punching::with_a_hole_that_cannot_be_finished;
 use crate::rig::*;
 
 #[test]
@@ -84,17 +83,6 @@ fn a_checkpoints_write_that_a_hung_controller_holds_keeps_nobody_from_other_file
             let has_waited = timeout(Duration::from_secs(10), look).await.is_err();
             rig.disk.set_controller(0, Optimized);
             assert!(!has_waited, "the bystander waited");
-        });
-    });
-}
-
-#[test]
-fn a_file_can_be_written_anywhere_though_the_edge_of_its_hole_went_bad_during_the_punch() {
-    known_bug("a-hole-with-a-bad-edge-stops-its-file", "the write failed", || {
-        with_a_hole_that_cannot_be_finished(async |node, file, _| {
-            let write =
-                node.run(async move |fs| fs.write(&fs.open(file).await?.0, WriteAt::Offset(0), b"new").await);
-            write.await.expect("the write failed");
         });
     });
 }

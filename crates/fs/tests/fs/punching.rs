@@ -226,7 +226,7 @@ fn holes_and_zeroed_ranges_read_as_a_model_says() {
 }
 
 /// Makes a file of 16 blocks. Returns it, its bytes, and where its third block lies on the disk.
-async fn file_with_known_place(rig: &Rig, node: &Node) -> (FileId, Vec<u8>, u64) {
+pub async fn file_with_known_place(rig: &Rig, node: &Node) -> (FileId, Vec<u8>, u64) {
     let file = node.run(async |fs| put(fs, fs.root(), "frame", &noise(1, 16 * BLOCK)).await.unwrap()).await;
     let bytes = noise(1, 16 * BLOCK);
     let is_third = |at: &u64| rig.disk.peek(*at, 512) == bytes[2 * BLOCK as usize..][..512];
@@ -264,9 +264,10 @@ fn a_hole_whose_edge_cannot_be_written_is_refused_and_leaves_its_file_in_use() {
 }
 
 /// Runs `test` on a file whose third block has gone bad while a hole was punched from there on. It is also given what
-/// the file reads as.
-pub fn with_a_hole_that_cannot_be_finished(test: impl AsyncFnOnce(&Node, FileId, Vec<u8>)) {
+/// the file reads as. The volume lacks the feature by which the block would be moved.
+fn with_a_hole_that_cannot_be_finished(test: impl AsyncFnOnce(&Node, FileId, Vec<u8>)) {
     on_volume(256 * MIB, async |rig| {
+        crate::upgrades::set_features(rig, Default::default());
         let node = rig.mount().await;
         let (file, mut bytes, place) = file_with_known_place(rig, &node).await;
         rig.spoil_spares().await;

@@ -1,19 +1,21 @@
-//! Ledgers and groups hold nothing that the files do not imply, so they are simply made anew.
+//! Retired blocks apart, ledgers and groups hold nothing that the files do not imply, so they are simply made anew.
 //!
 //! All pools come out empty. Only the blocks that differ are written.
 
-use allmend_format::ledger::{Entry, PAGE_CELLS};
-use allmend_format::{Block, BlockKind, Extent, FileId, Slot, Superblock};
+use std::collections::BTreeMap;
+
+use allmend_format::ledger::{Cell, Entry, PAGE_CELLS};
+use allmend_format::{Block, BlockAddr, BlockKind, Extent, Slot, Superblock};
 
 use super::writer::Writer;
 use crate::Result;
 use crate::bitmaps::{Group, for_each_group};
 use crate::census::FileNumber;
-use crate::claims::within;
+use crate::claims::{Claim, Claimant, within};
 use crate::survey::Survey;
 use crate::volume::{Fetched, Volume};
 
-/// Gives the first slot the totals, and deals the orphans out evenly.
+/// Gives the first slot the totals, and deals the orphans out evenly. Each slot keeps its retired blocks.
 pub(super) async fn write_ledgers(volume: &Volume, survey: &Survey, writer: &mut Writer<'_>) -> Result<()> {
     let superblock = &volume.superblock;
     let orphans: Vec<_> = (survey.census.existing())
@@ -24,9 +26,12 @@ pub(super) async fn write_ledgers(volume: &Volume, survey: &Survey, writer: &mut
         .map(|(_, file, _)| file.id)
         .collect();
     let mut shares = orphans.chunks(orphans.len().div_ceil(superblock.slots.into()).max(1));
+    let retired = retired_blocks(&survey.census.claims);
     let heads = volume.fetch(superblock.all_slots().map(|slot| superblock.ledger_page(slot, 0))).await?;
     for (slot, old_head) in superblock.all_slots().zip(heads) {
-        let mut pages = ledger(superblock, slot, shares.next().unwrap_or_default());
+        let kept = retired.iter().filter(|(_, by)| **by == slot).map(|(block, _)| Cell::retiring(*block));
+        let listed = shares.next().unwrap_or_default().iter().map(|file| Some(Entry::Orphan(*file)).into());
+        let mut pages = ledger(superblock, slot, &Vec::from_iter(kept.chain(listed)));
         if slot == Slot(0) {
             let (summary, totals) = (&mut pages[0].ledger_mut().summary, survey.usage.totals());
             (summary.used_blocks, summary.files) = (totals.used_blocks.into(), totals.files.into());
@@ -39,18 +44,35 @@ pub(super) async fn write_ledgers(volume: &Volume, survey: &Survey, writer: &mut
     Ok(())
 }
 
-fn ledger(superblock: &Superblock, slot: Slot, orphans: &[FileId]) -> Vec<Block> {
-    let orphans = &orphans[..orphans.len().min(superblock.ledger_pages as usize * PAGE_CELLS)];
-    let further_pages = (orphans.len().saturating_sub(1) / PAGE_CELLS) as u32;
+/// Each retired block once, unless a file has it too.
+fn retired_blocks(claims: &[Claim]) -> BTreeMap<BlockAddr, Slot> {
+    let retired = |claim: &Claim| match claim.by() {
+        Claimant::Retired(slot) => Some((claim.extent().start, slot)),
+        _ => None,
+    };
+    let mut blocks = BTreeMap::from_iter(claims.iter().filter_map(retired));
+    for claim in claims.iter().filter(|claim| matches!(claim.by(), Claimant::Metadata(_) | Claimant::Data(_)))
+    {
+        while let Some((&block, _)) = blocks.range(claim.extent().start..claim.extent().end()).next() {
+            blocks.remove(&block);
+        }
+    }
+    blocks
+}
+
+fn ledger(superblock: &Superblock, slot: Slot, cells: &[Cell]) -> Vec<Block> {
+    let cells = &cells[..cells.len().min(superblock.ledger_pages as usize * PAGE_CELLS)];
+    let further_pages = (cells.len().saturating_sub(1) / PAGE_CELLS) as u32;
     let blank = |page| {
         Block::new(BlockKind::Ledger, superblock.volume, superblock.ledger_page(slot, page), slot.into())
     };
     let mut pages: Vec<_> = (0..=further_pages).map(blank).collect();
-    for (index, orphan) in orphans.iter().enumerate() {
-        pages[index / PAGE_CELLS].ledger_mut().cells[index % PAGE_CELLS].set(Some(Entry::Orphan(*orphan)));
+    for (index, cell) in cells.iter().enumerate() {
+        pages[index / PAGE_CELLS].ledger_mut().cells[index % PAGE_CELLS] = *cell;
     }
+    let entries = cells.iter().filter_map(|cell| cell.get()).count();
     let summary = &mut pages[0].ledger_mut().summary;
-    (summary.further_pages, summary.entries) = (further_pages.into(), (orphans.len() as u32).into());
+    (summary.further_pages, summary.entries) = (further_pages.into(), (entries as u32).into());
     pages
 }
 
