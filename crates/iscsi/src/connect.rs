@@ -27,6 +27,7 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 const SLOW_LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
 const FRESH_NAME_PREFIX: &str = "iqn.2026-01.org.allmend:node.";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
+const MUTE: &str = "it accepts a login but answers no command";
 
 /// How to present ourselves to the target.
 #[derive(Clone, Debug)]
@@ -75,17 +76,13 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
         let target = url.unit.as_ref().map(|(target, _)| target.clone());
         Ok(Portal::new(login::resolve(address)?, target, options.clone()))
     };
-    let (first, portal, mut link) = reach_any(url, &portal_at).await.map_err(|error| failed(&error))?;
-    let discovered = list_portals(&portal, &mut link).await.map_err(|error| failed(&error))?;
-    let (session, local_ip) = (Owned(Rc::default()), link.stream.local_addr().ip());
-    session.0.resets.command_timeout.set(options.command_timeout);
-    session.0.add_path(portal, Some(link.port.clone()), Some(link));
+    let Contact { address: first, session, local_ip, discovered } =
+        reach_any(url, &portal_at, options.command_timeout).await.map_err(|error| failed(&error))?;
 
     let open = async {
         let session = &session.0;
         let first_path = session.paths.borrow()[0].clone();
         // Only now can another portal be checked for leading to the same disk.
-        probe::identify(session, url.unit.as_ref().map(|&(_, lun)| lun)).await?;
         for address in url.addresses.iter().filter(|address| *address != first) {
             match portal_at(address) {
                 Ok(portal) => session.add_path(portal, None, None),
@@ -103,9 +100,7 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
         choose(session, if needs_one_group { Rule::OneGroup } else { Rule::AtMost(options.paths) }).await;
         Ok::<_, Error>(unit)
     };
-    let unit = timeout(PROBE_TIMEOUT, open)
-        .await
-        .map_err(|_| failed(&"it accepts a login but answers no command"))?;
+    let unit = timeout(PROBE_TIMEOUT, open).await.map_err(|_| failed(&MUTE))?;
     let unit = unit.map_err(|error| failed(&error))?;
     if unit.fences_by_name && !options.initiator_name.starts_with(FRESH_NAME_PREFIX) {
         tracing::warn!(
@@ -126,15 +121,31 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
     }))
 }
 
-/// The first of the URL's portals to accept a login. If none does, the error is the last to come.
+/// A session with one path, which has shown what disk it leads to.
+struct Contact<'a> {
+    address: &'a Address,
+    session: Owned,
+    local_ip: IpAddr,
+    discovered: Vec<(SocketAddr, TargetPort)>,
+}
+
+/// The first of the URL's portals to identify its disk. Each goes that far by itself, since a controller may fail just
+/// after it has accepted a login. The disk's own refusal is final. Of other errors, the last to come is returned.
 async fn reach_any<'a>(
     url: &'a Url,
     portal_at: &impl Fn(&Address) -> io::Result<Portal>,
-) -> io::Result<(&'a Address, Portal, Link)> {
+    command_timeout: Duration,
+) -> io::Result<Contact<'a>> {
     let reach = async |address| {
         let portal = portal_at(address)?;
-        let link = portal.log_in().await?;
-        Ok((address, portal, link))
+        let mut link = portal.log_in().await?;
+        let discovered = list_portals(&portal, &mut link).await?;
+        let (session, local_ip) = (Owned(Rc::default()), link.stream.local_addr().ip());
+        session.0.resets.command_timeout.set(command_timeout);
+        session.0.add_path(portal, Some(link.port.clone()), Some(link));
+        let identify = probe::identify(&session.0, url.unit.as_ref().map(|&(_, lun)| lun));
+        let answer = timeout(PROBE_TIMEOUT, identify).await.map_err(|_| io::Error::other(MUTE))?;
+        Ok(answer.map(|()| Contact { address, session, local_ip, discovered }))
     };
     let mut attempts: FuturesUnordered<_> = url.addresses.iter().map(reach).collect();
     let mut outcome = Err(io::Error::other("it has no portal"));
@@ -143,7 +154,7 @@ async fn reach_any<'a>(
     {
         outcome = attempt;
     }
-    outcome
+    outcome?.map_err(io::Error::other)
 }
 
 /// The target's portals. Some targets list them only in a discovery session, and some end the `link` that asks.

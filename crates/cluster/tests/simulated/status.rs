@@ -7,19 +7,19 @@ use allmend_iscsi::Options;
 
 use crate::farm::{Farm, ms, pick, simulate};
 
-/// Logs in and reads the status, as the command does. It may fail if the path of its first login is lost, but not hang.
+/// Logs in and reads the status, as the command does.
 async fn timed_status(farm: &Farm) -> std::time::Duration {
     let began = sim::elapsed();
-    if let Ok(disk) = allmend_iscsi::connect(&farm.disk.url(), Options::default()).await {
-        allmend_cluster::status(&disk, &farm.superblock).await.unwrap();
-    }
+    let disk = allmend_iscsi::connect(&farm.disk.url(), Options::default()).await.unwrap();
+    allmend_cluster::status(&disk, &farm.superblock).await.unwrap();
     sim::elapsed() - began
 }
 
 /// Lets `fault` fall at a random moment of a status. One command that is left to time out would take 30 s.
 async fn expect_prompt_status(farm: &Farm, what: &str, fault: impl Future<Output = ()>) {
     farm.disk.set_faults(Faults { latency_us: 2000, silent_aborts: pick(&[false, true]), ..Faults::nasty() });
-    let moment = timed_status(farm).await * (random() % 1000) as u32 / 1000;
+    // The first steps are many and short, so early moments are drawn more often.
+    let moment = timed_status(farm).await * (random() % 1000) as u32 / pick(&[1000, 20_000]);
     let strike = async {
         sleep(moment).await;
         fault.await;
