@@ -4,6 +4,9 @@
 //! on one sector, and whoever must stop writing loses its reservation key. The network carries
 //! messages and raises suspicion, and decides nothing.
 //!
+//! Each folder imports only from those before it: `sectors`, `view`, `liveness`, `peers`, `detection`, `recovery`,
+//! `membership`, `admin`.
+//!
 //! Start with `recovery`, then `fence` and `lease`, which it rests on, and `watch`, which decides
 //! when it runs. `docs/recovery.md` argues why it is right.
 
@@ -23,6 +26,7 @@ mod view;
 
 pub use admin::check_disk::{Room, check_can_fence, prove_can_fence, read_claims, run_trials};
 pub use admin::exclusive::Exclusive;
+pub use admin::fence::fence_by_order;
 pub use admin::mend::{Mended, Mending};
 pub use admin::mkfs::{check_nobody_beats, format_disk, take_blank_disk};
 pub use admin::mounted::check_nobody_lives;
@@ -34,7 +38,7 @@ pub use latest::Follower;
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
 pub use recovery::Replay;
 pub use recovery::blockage::{BLOCKED_AFTER, Blockage};
-pub use recovery::fence::{Fenced, fence_by_order};
+pub use recovery::fence::Fenced;
 pub use sectors::read_errors::{
     Patience, READ_PATIENCE, READ_PAUSE, Stretch, read_around_errors, read_sectors, read_steadily,
 };

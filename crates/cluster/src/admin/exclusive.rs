@@ -5,8 +5,8 @@
 //! process that wants the volume fences it.
 
 use allmend_device::Disk;
-use allmend_env::{failpoint, reached};
-use allmend_format::slot::{ReservationKey, Writer};
+use allmend_env::failpoint;
+use allmend_format::slot::ReservationKey;
 use allmend_format::view::Roster;
 use allmend_format::{NodeId, Superblock};
 use futures::future::{join_all, try_join_all};
@@ -15,11 +15,13 @@ use crate::admin::mend::{Mended, Mending};
 use crate::admin::mkfs;
 use crate::admin::mounted::refuse_if_alive;
 use crate::liveness::registrant::{Registrant, Running};
-use crate::liveness::silence::{Silence, find_dead};
+use crate::liveness::silence::Silence;
 use crate::liveness::witness::{self, Witnesses};
-use crate::recovery::fence::{fence, fence_all_but, fence_key};
+use crate::membership::register::register;
+use crate::recovery::abandoned::clear_if_abandoned;
+use crate::recovery::fence::{fence, fence_all_but};
 use crate::recovery::recover;
-use crate::{Error, Replay, Result, Timing};
+use crate::{Replay, Result, Timing};
 
 const NAME: &str = "fsck";
 
@@ -36,7 +38,7 @@ impl Exclusive {
     /// Registers `disk` and takes the volume, unless a node is alive on it. Nodes that died with it
     /// mounted are fenced. If the disk has lost its reservation, it gets a new one.
     pub async fn take(disk: &Disk, superblock: &Superblock) -> Result<Self> {
-        Self::hold(Registrant::register(disk, superblock, NAME, Timing::default()).await?, Vec::new()).await
+        Self::hold(register(disk, superblock, NAME, Timing::default()).await?, Vec::new()).await
     }
 
     /// Like [`Self::take`], but a damaged view or control sector is rebuilt rather than an error.
@@ -138,23 +140,4 @@ async fn take(me: &Registrant, witness: &mut Option<Witnesses>) -> Result<(Vec<(
     try_join_all(tenants().await?.into_iter().map(|node| fence(me, node))).await?;
     fence_all_but(&me.disk, &[me.key, me.views.roster().head.sentinel]).await?;
     Ok((tenants().await?.into_iter().map(|node| (node, Silence::new(me))).collect(), was_lost))
-}
-
-/// Fails if someone else has the volume to itself and lives. If it has died, it is fenced.
-pub(crate) async fn clear_if_abandoned(me: &Registrant) -> Result<()> {
-    while let Some(key) = me.views.roster().head.exclusive {
-        let is_dead = tokio::select! {
-            biased;
-            () = me.views.wait_for(|roster| roster.head.exclusive != Some(key)) => continue,
-            silence = find_dead(me, Writer { key, node: None }, None) => silence?.is_some(),
-        };
-        if !is_dead {
-            return Err(Error::Exclusive);
-        }
-        tracing::warn!("an `fsck` or `mkfs` died while it had the volume; fencing it");
-        reached("an abandoned exclusive hold was cleared");
-        fence_key(&me.disk, key).await?;
-        me.views.edit(|roster| _ = roster.head.exclusive.take_if(|holder| *holder == key)).await?;
-    }
-    Ok(())
 }

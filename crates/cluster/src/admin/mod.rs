@@ -2,6 +2,7 @@
 
 pub(crate) mod check_disk;
 pub(crate) mod exclusive;
+pub(crate) mod fence;
 pub(crate) mod mend;
 pub(crate) mod mkfs;
 pub(crate) mod mounted;

@@ -6,22 +6,21 @@
 //! An answer says nothing on a disk without a reservation. That is a snapshot, whose slots name the nodes of the
 //! original, or else the array has lost it, which ends every mount.
 
-use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::time::Duration;
 
 use allmend_device::Disk;
-use allmend_env::{now, sleep, timeout};
-use allmend_format::slot::{Control, ReservationKey, Tenant, Writer};
+use allmend_env::{now, sleep};
+use allmend_format::slot::{Control, Tenant, Writer};
 use allmend_format::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, VolumeId};
 use futures::future::join_all;
 
+use crate::detection::knock::{KNOCK_TIME, knock, patience};
+use crate::detection::unwatched::find_dead;
 use crate::liveness::registrant::{Registrant, our_keys};
-use crate::liveness::silence::{Port, find_dead};
+use crate::liveness::silence::Port;
 use crate::sectors::slots;
-use crate::{Error, Result, Timing, Visit, read_sectors};
+use crate::{Error, Result, Timing, read_sectors};
 
-const KNOCK_TIME: Duration = Duration::from_secs(1);
 const READS_MAX: usize = 16;
 
 /// Fails if `slot` has a tenant that lives.
@@ -137,26 +136,6 @@ async fn read_each_twice_alike(disk: &Disk, offsets: &[u64]) -> Result<Vec<u8>> 
     Ok(sectors)
 }
 
-/// For how long the owner of `key` may be silent, beyond what is usual.
-pub(crate) fn patience(key: ReservationKey) -> Duration {
-    key.patience().unwrap_or_default()
-}
-
 fn mounted(node: NodeId, control: &Control, tenant: &Tenant) -> Error {
     Error::Mounted(format!("node {node} ({}) at {}", control.name, tenant.address))
-}
-
-/// Calls `node`. Without the volume's secret, it is enough that the answer has its slot and generation.
-pub(crate) async fn knock(superblock: Option<&Superblock>, node: NodeId, address: SocketAddr) -> Port {
-    let call = async {
-        match superblock {
-            Some(superblock) => Visit::open(superblock, node, address).await.map(drop),
-            None => Visit::hail(node, address).await,
-        }
-    };
-    match timeout(KNOCK_TIME, call).await {
-        Ok(Ok(())) => Port::Answers,
-        Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused => Port::Refuses,
-        _ => Port::Silent,
-    }
 }

@@ -10,7 +10,7 @@ use allmend_format::slot::{Control, Heartbeat, ReservationKey};
 use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock};
 use futures::future::join_all;
 
-use crate::admin::mounted::{knock, patience};
+use crate::detection::knock::{knock, patience};
 use crate::liveness::registrant::register_key;
 use crate::liveness::silence::Port;
 use crate::sectors::slots;

@@ -15,10 +15,11 @@ use allmend_format::view::State;
 use allmend_format::{NodeId, Protocols, Slot};
 use futures::future::join_all;
 
-use crate::admin::exclusive;
+use crate::detection::unwatched::find_dead;
 use crate::liveness::registrant::Registrant;
-use crate::liveness::silence::{Silence, find_dead};
+use crate::liveness::silence::Silence;
 use crate::liveness::witness;
+use crate::recovery::abandoned::clear_if_abandoned;
 use crate::recovery::{Recovered, recover};
 use crate::sectors::slots::Reading;
 use crate::{Error, Replay, Result};
@@ -30,7 +31,7 @@ pub(crate) async fn take_slot(
     protocols: Protocols,
     replay: &Replay,
 ) -> Result<NodeId> {
-    exclusive::clear_if_abandoned(me).await?;
+    clear_if_abandoned(me).await?;
     me.disk.rely_on_reservation();
     if !me.disk.is_reserved().await? {
         return Err(Error::NoReservation);
@@ -66,7 +67,7 @@ pub(crate) async fn check_protocols(
 pub(crate) async fn enter_view(me: &Registrant, node: NodeId) -> Result<()> {
     failpoint("cluster.join.before_view").await;
     while me.views.roster().state(node) == Some(State::Absent) {
-        exclusive::clear_if_abandoned(me).await?;
+        clear_if_abandoned(me).await?;
         me.record_in_view(|roster| roster.admit(node)).await?;
     }
     me.forget_bypasses(node).await?;

@@ -4,11 +4,7 @@
 //! like that of a fenced node whose slot lock the borrower holds. No release can claim it then, and if the borrower
 //! dies, an ordinary recovery fences it before it frees the slot.
 
-use std::cell::{Cell, RefCell};
-use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
-
-use allmend_env::{Instant, failpoint, now, reached};
+use allmend_env::{failpoint, now, reached};
 use allmend_format::Slot;
 use allmend_format::slot::Control;
 use futures::future::join_all;
@@ -19,33 +15,6 @@ use crate::{Fenced, Result, unwritable_sectors};
 
 /// Few, so that other mounts still find a slot.
 const BORROWED_MAX: usize = 8;
-
-/// A slot is not borrowed twice within this time, unless a node has died in it since.
-const AGAIN_AFTER: Duration = Duration::from_secs(60);
-
-/// What one registrant has borrowed.
-#[derive(Default)]
-pub(crate) struct Borrowing {
-    /// The slots that it has now, or is about to have.
-    held: RefCell<BTreeSet<Slot>>,
-    /// When it last had each slot, and that slot's count of recoveries then.
-    last: RefCell<BTreeMap<Slot, (Instant, u32)>>,
-    /// Set whenever one of its replays has found no room.
-    pub lacked_room: Cell<bool>,
-}
-
-impl Borrowing {
-    pub fn holds(&self, slot: Slot) -> bool {
-        self.held.borrow().contains(&slot)
-    }
-
-    fn is_due(&self, slot: Slot, control: &Control) -> bool {
-        let is_stale = |(at, recoveries): &(Instant, u32)| {
-            at.elapsed() >= AGAIN_AFTER || *recoveries != control.recoveries
-        };
-        control.tenant.is_none() && !self.holds(slot) && self.last.borrow().get(&slot).is_none_or(is_stale)
-    }
-}
 
 impl Fenced {
     /// For a replay that finds a thin disk full. Calls `empty` for each free slot among the first `slots`, while nobody

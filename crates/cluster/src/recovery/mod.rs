@@ -4,9 +4,11 @@
 //! line. The journal is replayed by one at a time, the generation rises exactly once, and the dead
 //! node leaves the view only after that, which is when its locks go to others.
 
+pub(crate) mod abandoned;
 pub(crate) mod blockage;
 pub(crate) mod fence;
 pub(crate) mod free_slots;
+pub(crate) mod lease;
 pub(crate) mod slot_lock;
 pub(crate) mod strays;
 pub(crate) mod task;
@@ -21,7 +23,6 @@ use allmend_format::slot::Recovery;
 use allmend_format::view::{Roster, State};
 use futures::future::LocalBoxFuture;
 
-use crate::liveness::lease;
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::Silence;
 use crate::recovery::fence::fence;

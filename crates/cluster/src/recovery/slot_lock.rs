@@ -8,8 +8,8 @@ use allmend_env::{failpoint, reached};
 use allmend_format::slot::{Control, Recovery, Tenant, Writer};
 use allmend_format::{NodeId, Slot};
 
+use crate::detection::unwatched::find_dead;
 use crate::liveness::registrant::Registrant;
-use crate::liveness::silence::find_dead;
 use crate::liveness::witness::{self, Witnesses};
 use crate::recovery::fence::{fence, fence_key};
 use crate::sectors::slots::Reading;

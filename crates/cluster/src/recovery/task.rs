@@ -62,6 +62,13 @@ impl RecoveryTask {
         is_new.then(|| Self { node: node.clone(), dead })
     }
 
+    /// Takes it on and fulfils it in the background. False if it was not to be taken on.
+    pub fn start(node: &Rc<Node>, dead: NodeId, silence: &Silence) -> bool {
+        let Some(task) = Self::take(node, dead) else { return false };
+        node.me.spawn((task, silence.clone()), async |(task, silence)| task.fulfil(silence).await);
+        true
+    }
+
     /// Tries until the dead node is recovered, here or elsewhere, or until this member leaves.
     pub async fn fulfil(self, silence: Silence) {
         let (Node { me, replay, recovery_tasks, .. }, dead) = (&*self.node, self.dead);

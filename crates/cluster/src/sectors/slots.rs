@@ -12,7 +12,6 @@ use allmend_format::view::Roster;
 use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
 use futures::future::try_join_all;
 
-use crate::liveness::registrant::Registrant;
 use crate::{Error, READ_PATIENCE, Result, Stretch, read_sectors};
 
 /// A read that overlaps a write may see a mix of both. A sector that fails to decode this often is damaged.
@@ -112,7 +111,7 @@ pub async fn damaged_slots(disk: &Disk, superblock: &Superblock) -> Result<Vec<S
     Ok(controls.into_iter().filter(|(_, control)| control.is_none()).map(|(slot, _)| slot).collect())
 }
 
-async fn read_one(
+pub(crate) async fn read_one(
     disk: &Disk,
     superblock: &Superblock,
     slot: Slot,
@@ -121,48 +120,4 @@ async fn read_one(
 ) -> Result<Option<Control>> {
     let decode = |sectors: &[Sector]| Control::decode(&sectors[0], superblock.volume, slot.0);
     read_decoded(disk, &[superblock.control_offset(slot)], how, patience, decode).await
-}
-
-impl Registrant {
-    /// The control sector of `slot`, with whatever a bypass adds to it.
-    pub async fn control(&self, slot: Slot, how: Reading) -> Result<Control> {
-        let roster = self.views.roster();
-        Ok(roster.head.control(slot, self.control_sector(slot, how).await?))
-    }
-
-    /// The sector alone.
-    pub async fn control_sector(&self, slot: Slot, how: Reading) -> Result<Control> {
-        read_one(&self.disk, &self.superblock, slot, how, self.views.patience.get())
-            .await?
-            .ok_or(Error::DamagedControl(slot))
-    }
-
-    async fn read_controls(&self, patience: Duration) -> Result<Vec<(Slot, Option<Control>)>> {
-        let roster = self.views.roster();
-        Ok(with_bypasses(&roster, read_all(&self.disk, &self.superblock, patience).await?))
-    }
-
-    /// The control sectors that are sound and can be read just now, as a hint.
-    pub async fn controls(&self) -> Result<Vec<(Slot, Control)>> {
-        let all = self.read_controls(Duration::ZERO).await?;
-        Ok(all.into_iter().filter_map(|(slot, control)| Some((slot, control?))).collect())
-    }
-
-    /// Every control sector, for a caller that must overlook no tenant.
-    pub async fn all_controls(&self) -> Result<Vec<(Slot, Control)>> {
-        let all = self.read_controls(self.views.patience.get()).await?.into_iter();
-        all.map(|(slot, control)| Ok((slot, control.ok_or(Error::DamagedControl(slot))?))).collect()
-    }
-
-    /// Like [`Self::controls`], but fails if one of them contradicts the view. A write to one of the two
-    /// has then been lost.
-    pub async fn agreed_controls(&self) -> Result<Vec<(Slot, Control)>> {
-        let roster = self.views.roster();
-        let controls = self.controls().await?;
-        match controls.iter().find(|(slot, control)| roster.entries[usize::from(slot.0)].contradicts(control))
-        {
-            Some((slot, _)) => Err(Error::DamagedControl(*slot)),
-            None => Ok(controls),
-        }
-    }
 }
