@@ -6,6 +6,7 @@ mod common;
 mod costs;
 mod exactness;
 mod formats;
+mod layout;
 mod open_bugs;
 mod posix;
 mod recovery;
