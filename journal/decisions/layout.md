@@ -22,6 +22,26 @@ and one step of an orphan. Four are the inode cache's (`inode::Namespace`). A se
 
 An `Inode` carries state for the layers above it: its buffer, known names, openers and ownership. Side tables would cost a further hash lookup in each call, and a second eviction to get right. So those structs moved down into `inode/`.
 
+## No cycles between folders
+
+Sorting files into folders did not make layers. Five crates still had cycles between folders, and `mount` and `fs` gained new ones within an hour of being split. So `tests/layout.rs` now refuses a cycle of any length.
+A regular expression was tried first. It missed `super::` and nested lists, so the test reads tokens. Separate crates would have the compiler check it, but would make every shared item public.
+
+| Crate | Order, lowest first | What had to change |
+|---|---|---|
+| `env` | `sim`, `faults` | The simulator knows planted bugs by name, as it does failpoints. |
+| `fuse` | `protocol`, `cache`, `calls` | The cache tells a `Follower` of moves. The adapter had also used that field to find itself, and now has its own. |
+| `fs` | `volume`, `space`, `inode`, `data`, then `names` and `advisory` | `Question` and `Presence` began as directories' and now serve files too, so they moved down. A handle holds its advisory locks as a trait object, which costs one allocation at its first lock. |
+| `mount` | `mountpoint`, `callers`, `device`, `watchdog` | The board is with the device, which writes it. The abort file and the choice of `allow_other` are the mountpoint's. |
+| `cluster` | `sectors`, `view`, `liveness`, `peers`, `detection`, `recovery`, `membership`, `admin` | See below. |
+
+In `cluster` no whole file was in the wrong place. Each cycle was a function that lay beside the type it used, and not with the layer whose work it did: `find_dead` went to `detection`, waiting out another node's lease and
+clearing a dead `fsck` to `recovery`, registering to `membership`, and fencing by hand to `admin`.
+
+One cycle there is real: the watch starts recoveries, and a recovery must find out whether the last recoverer is dead. Moving `watch` into `recovery` would have left `detection` without its verdict. So `Cluster` hands the watch a function to call.
+
+The test sees names only. It does not see a method that one folder adds to `Fs`, `Adapter` or `Registrant` and another calls, nor a way round through a file at the crate's root, such as `cluster.rs`. Nothing was moved to a root to pass it.
+
 ## `tests/`
 
 Cargo tells a test where the program is only if both are in one package. So `tests/main.rs` is a test target of the `allmend` package, and not a package of its own.
