@@ -44,6 +44,7 @@ The stand-in disk is known to wait, so a fence there sends what it did before.
 - **It must not write.** Whether a write is refused is asked with a compare-and-write against random bytes: a miscompare means that it was allowed, and a conflict that it was not.
 - **It never sends RELEASE.** A `mkfs` elsewhere may have come to rely on the reservation meanwhile. An all-registrants reservation goes with its last key, so the trial only unregisters, and refuses a disk that has keys and no reservation.
 - **`mkfs` makes it once it has the disk to itself,** and not first, since the reset would disturb whoever uses a LUN that was named by mistake. It does not count registrations, which takes a login and a sync for each.
+- **On the stand-in disk `mkfs` preempts nobody.** At first it did. `allmend disk stats` then listed a `fenced` initiator on every new volume, `preempted` began at 1, and the three fault tests that demand that nobody is fenced failed every time. They were right: a script that watches that count would have raised the same alarm. Taking a baseline in the tests would have hidden that, and having the disk overlook a trial's victim would have made its count untrue. So there the made-up initiator unregisters first. The preemption is still sent, which finds `refuses_preemptions`, and the write is still tried. `check-disk`, and `mkfs` on any other disk, preempt in earnest. `resets` does begin at 1, since a reset cannot be tried without making one.
 - **Behind an access list** no made-up name gets in. The trial then uses its own name with another ISID, and says that it could not try a stranger's. On LIO it registers nothing then, since removing one registration of a name stops that name's other sessions.
 - **A thin disk with a volatile cache** is known only by its own word: LBPME, WCE, and V_SUP without NV_SUP. Refusing on WCE alone would turn away arrays whose cache has a battery. One that lacks that page, as the stand-in does, passes, and `check-disk` says that it may lack this.
 

@@ -46,6 +46,15 @@ fn a_sound_disk_passes_and_is_left_as_it_was_whether_blank_or_not() {
 }
 
 #[test]
+fn a_new_volume_shows_nobody_as_fenced_until_its_disk_is_checked() {
+    let farm = Farm::new(0);
+    assert_eq!(disk_stats(&farm)["total"]["preempted"], 0);
+    assert!(!tell_disk(&farm, &["stats"]).contains("fenced"));
+    farm.must(["check-disk", &farm.url()]);
+    assert!(tell_disk(&farm, &["stats"]).contains("fenced"));
+}
+
+#[test]
 fn it_says_how_many_nodes_the_registrations_allow() {
     let farm = Farm::with(0, two_controllers());
     tell_disk(&farm, &["faults", "registrations_max=128"]);

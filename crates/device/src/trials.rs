@@ -24,6 +24,16 @@ pub enum Verdict {
     Unknown(String),
 }
 
+/// Whether a trial includes what a disk's maker is known to get right.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Doubt {
+    /// It does.
+    Everything,
+    /// `allmend disk serve` is only asked whether it takes a preemption, and nobody is preempted there. It counts every
+    /// victim, and operators take that count for the nodes that have been fenced.
+    WhatCanVary,
+}
+
 /// What `allmend check-disk` and `mkfs` ask of a disk.
 #[async_trait(?Send)]
 pub trait Trials {
@@ -32,7 +42,7 @@ pub trait Trials {
 
     /// Registers a second initiator under `victim_key`, fences that, and resets the disk, which disturbs all who use
     /// it. This handle must be registered, and the reservation must stand.
-    async fn try_fence(&self, victim_key: u64) -> Result<Vec<Finding>>;
+    async fn try_fence(&self, victim_key: u64, doubt: Doubt) -> Result<Vec<Finding>>;
 
     /// How many more registrations the disk takes, up to `most`. They are made under `key` and removed again, and
     /// meanwhile nobody else may find room. This handle must be registered.

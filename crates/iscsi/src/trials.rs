@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_device::{Fencing, Finding, Trials, Verdict};
+use allmend_device::{Doubt, Fencing, Finding, Trials, Verdict};
 use allmend_env::{now, random, sleep, timeout};
 use async_trait::async_trait;
 
@@ -52,10 +52,10 @@ impl Trials for Initiator {
         Ok(Finding { need: FLUSH, verdict })
     }
 
-    async fn try_fence(&self, victim_key: u64) -> Result<Vec<Finding>> {
+    async fn try_fence(&self, victim_key: u64, doubt: Doubt) -> Result<Vec<Finding>> {
         let key = keys::family(victim_key);
         for _ in 0..ATTEMPTS {
-            let attempt = timeout(ATTEMPT_MAX, self.fence_made_up_initiator(key)).await;
+            let attempt = timeout(ATTEMPT_MAX, self.fence_made_up_initiator(key, doubt)).await;
             let listed = self.read_keys().await?;
             if !self.registered_key().is_some_and(|own| listed.contains(&own)) {
                 // Another `mkfs` has taken the disk, so whatever has failed is not the disk's fault.
@@ -134,7 +134,7 @@ impl Initiator {
         None
     }
 
-    async fn fence_made_up_initiator(&self, key: u64) -> Result<Vec<Finding>> {
+    async fn fence_made_up_initiator(&self, key: u64, doubt: Doubt) -> Result<Vec<Finding>> {
         let lacking = |why| Ok(vec![Finding { need: SECOND_INITIATOR, verdict: Verdict::Unmet(why) }]);
         let Some(MadeUp { aside: victim, has_own_name, may_register }) = self.make_up_initiator(0).await
         else {
@@ -161,6 +161,10 @@ impl Initiator {
             );
             findings.push(Finding { need: COMPARISON, verdict: compared });
             findings.push(Finding { need: NAMES, verdict: self.try_naming(victim.path()).await });
+            if doubt == Doubt::WhatCanVary && self.shared.session.0.vendor.get() == Vendor::Allmend {
+                // It leaves by itself, so that the preemption finds nobody.
+                let _ = victim.send(keys::change_key(key, 0)).await;
+            }
             findings.push(Finding { need: PREEMPTION, verdict: self.try_preemption(&victim, key).await? });
             let _ = victim.send(keys::change_key(key, 0)).await;
         }

@@ -1,7 +1,7 @@
 //! Whether a fence can be proved on a disk. `mkfs` refuses one on which it cannot. Nothing else does, so a volume that
 //! exists still mounts there, and falls back on slower proofs.
 
-use allmend_device::{Disk, Finding, Verdict};
+use allmend_device::{Disk, Doubt, Finding, Verdict};
 
 use crate::admin::mkfs::reserve;
 use crate::liveness::registrant::{draw_key, register_key, withdraw};
@@ -53,7 +53,7 @@ pub async fn run_trials(disk: &Disk, nodes: usize) -> Result<(Vec<Finding>, Opti
     let key = register_key(disk, Timing::default()).await?;
     let trials = async {
         reserve(disk).await?;
-        let findings = disk.try_fence(draw_key(None).0).await?;
+        let findings = disk.try_fence(draw_key(None).0, Doubt::Everything).await?;
         // Without a preemption, nothing could remove so many registrations again.
         if refuse_if_unmet(&findings).is_err() {
             return Ok((findings, None));
@@ -82,7 +82,7 @@ pub async fn check_can_fence(disk: &Disk) -> Result<()> {
 /// Fails, saying what is missing, unless a made-up node can be fenced. The caller has the reservation, and has found
 /// nobody else alive on the disk.
 pub async fn prove_can_fence(disk: &Disk) -> Result<()> {
-    let findings = disk.try_fence(draw_key(None).0).await?;
+    let findings = disk.try_fence(draw_key(None).0, Doubt::WhatCanVary).await?;
     for Finding { need, verdict } in &findings {
         if let Verdict::Unknown(why) = verdict {
             tracing::warn!("cannot tell whether the disk has {need}. {why}");
