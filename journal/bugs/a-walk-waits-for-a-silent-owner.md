@@ -31,6 +31,8 @@ The path of a `stat` does not show whether a directory is its end: a symbolic li
 
 `tests/recovery/walking.rs`, where `nor_does_it_wait_for_a_node_that_has_only_just_changed_that_directory` is expected to fail.
 One test there covers its callers' stacks, as they are hidden from an ordinary user's node.
+Their set-up waits until the owner has answered five questions in a row. Those once came from the walks. Since [a check of a hot directory asks nothing](failed-call-of-a-dead-node-can-land-late.md),
+it waited in vain, before any node was paused. A `stat` before each walk now asks them.
 `the_starving_wait_for_the_space_of_the_dead`, in `recovery/full_volume.rs`, lets a victim own the root again.
 
 ## Cost

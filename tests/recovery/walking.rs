@@ -35,7 +35,8 @@ fn with_a_silent_owner() -> (Farm, String) {
     let counter = |name| farm.node(0).counter(name);
     wait_until("node 0 to answer for the directory throughout", || {
         let (ownerships, questions) = (counter("/fs/ownerships"), counter("/fs/questions_answered"));
-        farm.shell("for n in 1 2 3 4 5; do mktemp -p 0/proj; cat 1/proj/old/file; done");
+        // The walk itself need not ask the owner anything.
+        farm.shell("for n in 1 2 3 4 5; do mktemp -p 0/proj; stat 1/proj; cat 1/proj/old/file; done");
         let has_answered = counter("/fs/questions_answered") >= questions + 5;
         let questions = counter("/fs/questions_answered");
         farm.shell("stat 1/proj");
