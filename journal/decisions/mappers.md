@@ -15,6 +15,9 @@ It has the range written back by `sync_file_range`, commits, and answers. A `rea
 - **An answer can be overtaken** by a notice of a new size or owner, or by the lock itself, and would then set the asker's kernel back. It is thrown away, and the question put again.
   That is not rare: 511 times in 2,000 simulated seeds, which had 1,753 forwarded reads and 9 mappers that died over a question.
 - **Any trouble ends in taking the lock,** which is the old way. At first the asker waited for a live mapper without limit. A test that holds a write-back until the lock is recalled then hung. The limit is now 5 s.
+- **A write-back for a reader waits for [a ring's read that is being made again](../bugs/a-ring-was-not-seen.md),** as a recall does. At first it did not, since it drops nothing. But once a file has lost
+  pages, the node cannot tell such a write-back from a drop. A reader every millisecond then spoilt all nine tries, and the read failed with `EIO`: in 10 runs of 10, and in none of 10 with the wait.
+  One `open` on the other node is enough for that first drop (`a_long_read_into_a_mapping_that_has_lost_pages_before_is_kept_too`). The read gate was suspected first, wrongly.
 
 ## What was not
 

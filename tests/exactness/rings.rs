@@ -272,9 +272,19 @@ fn a_linked_read_into_a_mapping_is_kept_though_its_thread_is_in_another_call() {
     expect_kept(0, |read| Ring::new(0).run_during_another_call(read));
 }
 
-/// It takes two requests, and each waits for longer than the other node leaves the pages alone.
 #[test]
 fn a_long_read_into_a_mapping_is_kept_while_another_node_keeps_reading() {
+    expect_long_reads_kept(|_| {});
+}
+
+/// An `open` takes the lock, and the pages with it. After that any write-back may have been a drop.
+#[test]
+fn a_long_read_into_a_mapping_that_has_lost_pages_before_is_kept_too() {
+    expect_long_reads_kept(|farm| _ = File::open(farm.path(1, "target")).unwrap());
+}
+
+/// Each takes two requests, which wait for longer than the other node leaves the pages alone.
+fn expect_long_reads_kept(between_reads: impl Fn(&Farm)) {
     const LEN: usize = 300 * PAGE;
     if is_left_to_another_process() {
         return;
@@ -296,6 +306,7 @@ fn a_long_read_into_a_mapping_is_kept_while_another_node_keeps_reading() {
             assert_eq!(ring.run(transfer(READ, &source, mapping.address(), LEN)), LEN as i32);
             mapping.sync();
             assert!(fs::read(farm.path(0, "target")).unwrap() == bytes, "the read was lost");
+            between_reads(&farm);
         }
     });
     drop((mapping, source, watched));

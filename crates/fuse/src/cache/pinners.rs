@@ -2,13 +2,14 @@
 //!
 //! A drop ignores pins, and what is then stored belongs to no file. No request says that a page is pinned. But if a ring
 //! keeps making a read again, because its buffer keeps losing pages (`calls/pinned.rs`), a recall waits for the next try.
+//! So does a write-back for another node's reader: it drops nothing, but it looks the same, and would spoil every try.
 
 use std::cell::RefCell;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep};
 
-/// How long a recall waits for all of them.
+/// How long a recall or a reader waits for all of them.
 const WAIT_MAX: Duration = Duration::from_secs(3);
 
 const POLL: Duration = Duration::from_millis(1);

@@ -30,7 +30,7 @@ const THREADS_MAX: usize = 4096;
 /// How often a read is sent back before its buffer is guessed after all. The kernel allows 128 (`APOLL_MAX_RETRY`).
 const REPEATS_MAX: u32 = 8;
 
-/// From the second time on, recalls wait for the next try: for this long at first, and then for longer.
+/// From the second time on, other nodes wait for the next try: for this long at first, and then for longer.
 const REPEAT_HOLD: Duration = Duration::from_millis(50);
 
 /// Which reads may have pinned pages that are no longer dirty.
