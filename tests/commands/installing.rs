@@ -315,6 +315,16 @@ fn so_it_does_in_the_working_directory_of_a_program_that_its_node_may_not_trace(
 }
 
 #[test]
+fn and_also_if_the_mode_changes_while_the_node_looks_at_a_reader_of_the_acl() {
+    let (slow, check) =
+        ("fuse.acl.before_look sleep:20\nfuse.getattr.begin sleep:40", r#"os.path.exists("..")"#);
+    assert_eq!(
+        misjudged_with_failpoints(slow, "[0, 0o700] * 2", "1", "os.chdir(ours)", check),
+        "misjudged 0"
+    );
+}
+
+#[test]
 fn and_even_if_that_programs_request_is_a_second_on_its_way() {
     allmend_env::known_race("a-users-mount-goes-by-an-old-mode", "misjudged", || {
         let (slow, check) = ("fuse.getattr.begin sleep:1200", r#"os.path.exists("..")"#);
