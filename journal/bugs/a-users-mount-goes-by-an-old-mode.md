@@ -20,6 +20,10 @@ The mode counts as stored only after such a second reply, which ends the lull. T
 
 A call that starts from a working directory or a descriptor sends only one request, which could be crossed before the node had read it. So a read of the ACL that finds a new mode begins the lull itself.
 
+That holds only if the ACL's reply follows its reading at once. But in between the node may look at the caller, on another thread. It used to do so for 0.2 s after a change of mode. Once it did so until the mode was known to be stored,
+the next `chmod` often fell into a look, and began no lull. The node now reads the mode again after the look. Beside twelve busy loops on four cores, `so_it_does_in_the_working_directory…` failed in 0 of 50 runs of `4eb8f01`,
+17 of 50 with the longer looks, and 0 of 50 with the second reading. `and_also_if_the_mode_changes_while_the_node_looks…` makes the look slow.
+
 ## What was tried
 
 A lull must end, since nobody may ever ask for the mode. The ACLs that have waited then cross a request that is just on its way.

@@ -7,6 +7,8 @@ Each bug has [a file of its own](../README.md#bugs). [CHANGELOG.md](../../CHANGE
 **To upgrade:** restart one node at a time with the new release, and then run `allmend features enable URL all`. Until then you can go back,
 and the fixes that name a feature are not in effect. A new volume has all features, so `4eb8f01` cannot open it.
 
+- A node that was paused during `umount -f` could exit with 0 though stores to mappings were lost.
+- `mount -a` failed for a line that was mounted already, if its URL had no port.
 - A crash in a scattered write no longer takes back space that `FALLOC_FL_KEEP_SIZE` had set aside.
 
 - After all nodes had died on a full thin disk, a mount could wait for ever, or fail, for want of room to replay. It now takes the storage of the empty journals, and needs no `fsck` first.

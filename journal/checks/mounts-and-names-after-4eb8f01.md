@@ -31,6 +31,8 @@ Linux 7.3, with development builds.
 |---|---|
 | `umount` (plain, `-l`, `-f`), `SIGTERM`, `SIGKILL` and the end of the PID namespace; on a node that is well, paused, dead or without its disk; with four kinds of job. 112 cases with each release. | **`umount -l` hung on a paused node.** [Fixed](../bugs/the-last-unmount-waited-for-ever.md). Plain `umount` waits for such a node in both releases. |
 | The PID namespace ends while its node leaves | **It never ended.** Fixed with the above. |
+| `umount -f` of a paused node with a dirty mapping | **It could exit with 0,** in both releases. [Fixed](../bugs/leaving-lost-stores.md). |
+| The tests of an ordinary user's mount, under load | **One went by an old mode in a third of its runs,** which `4eb8f01` never did. [Fixed](../bugs/a-users-mount-goes-by-an-old-mode.md). |
 | Four portals with long names | **`syncfs` was not heard.** [Fixed](../bugs/syncfs-makes-nothing-durable.md). |
 | `umount` with the disk paused | It returns at once. **The manual said that it waits until all is durable,** and no longer does. |
 | Crossing renames of directories, with users' jobs below and busy parents | No wrong path, `..` or file. **`getcwd` fails more often than it used to be wrong:** [the numbers](../bugs/getcwd-on-a-paused-node-shows-the-old-path.md#how-often). |

@@ -160,6 +160,25 @@ fn a_forced_unmount_that_may_have_lost_stores_is_no_clean_leave() {
     farm.finish();
 }
 
+/// A node that wakes drops its pages, and may do so before it has heard that the connection has ended.
+#[test]
+fn nor_is_a_forced_unmount_under_a_paused_node() {
+    for _ in 0..6 {
+        let farm = Farm::new(1);
+        let node = farm.node(0);
+        fs::write(node.path("file"), "old").unwrap();
+        let mapping = Mapping::new(&read_write(&node.path("file")), 3, true);
+        mapping.set(0, b'n');
+        node.pause();
+        assert_eq!(rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::FORCE), Err(Errno::BUSY));
+        std::thread::sleep(2 * allmend_cluster::Timing::LEASE);
+        node.resume();
+        assert_eq!(node.wait().code(), Some(1), "{}", node.log());
+        node.wait_for_log("stores to mapped files");
+        farm.finish();
+    }
+}
+
 /// Two nodes, a sparse file of a mebibyte that is called `sparse`, and no space.
 fn full_farm() -> Farm {
     let farm = Farm::with(2, Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::default() });

@@ -49,6 +49,11 @@ pub trait Kernel {
     /// Whether a request is waiting to be received.
     fn has_request(&self) -> bool;
 
+    /// Whether the connection has been ended under a mount that may live on, as by `umount -f`. Notifications do nothing then.
+    fn is_cut_off(&self) -> bool {
+        false
+    }
+
     /// Leaves the requests under way unanswered `until` then if this process dies. False if the connection has ended.
     fn keep_callers(&self, _until: allmend_env::Instant) -> bool {
         true

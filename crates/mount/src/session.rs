@@ -135,7 +135,7 @@ impl Session {
                 () = &mut requests => {}
                 () = quit => {}
             }
-            let (was_mounted, may_have_stores) = (!adapter.is_unmounted(), adapter.may_have_dirty_pages());
+            let (was_mounted, may_have_stores) = (!adapter.is_unmounted(), adapter.may_lack_stores());
             if let Some(gate) = watchdog.as_ref().and_then(|it| it.gate.as_ref()).filter(|_| !was_mounted) {
                 // After `umount -f` nothing else keeps a `splice` from old pages and old ends.
                 gate.shut();

@@ -511,6 +511,10 @@ impl Cache {
         if self.finish_write_backs(inodes, bytes).await.is_err() {
             inodes.iter().for_each(|inode| inode.file.pages().is_drop_unproven.set(true));
         }
+        if self.kernel.is_cut_off() {
+            self.has_missed_pages.update(|has| has || inodes.iter().any(|inode| inode.opens.get() > 0));
+            self.has_missed_stores.update(|has| has || inodes.iter().any(|inode| inode.file.is_mapped()));
+        }
         for (inode, fills) in inodes.iter().zip(fills) {
             let (start, end) = inode.filled.bytes.get();
             if inode.filled.fills.get() == fills && bytes.start <= start && end <= bytes.end {

@@ -151,7 +151,11 @@ impl Kernel for Device {
 
     fn keep_callers(&self, until: allmend_env::Instant) -> bool {
         self.board.keep_callers(until);
-        !events(self.fd.get_ref()).contains(PollFlags::ERR)
+        !self.is_cut_off()
+    }
+
+    fn is_cut_off(&self) -> bool {
+        events(self.fd.get_ref()).contains(PollFlags::ERR)
     }
 
     fn serves(&self, thread: u32, uid: u32) -> bool {
