@@ -53,7 +53,7 @@ For row B, a job on each of three nodes inserted rows into one database, with `s
 | Journal | Fault | Faults | Confirmed rows | Lost |
 |---|---|--:|--:|--:|
 | WAL | A job is killed, and then its node | 27 | 1,192 | 0 |
-| WAL | A node is killed, and its job lives on | 27 | 1,351 | **1**, that job's last, as in [the known issue](../bugs/stores-died-after-their-lock-was-given-up.md#what-is-left) |
+| WAL | A node is killed, and its job lives on | 27 | 1,351 | **1**, that job's last, as in [the known issue](../bugs/stores-died-after-their-lock-was-given-up.md) |
 | WAL | A node is paused for 4.5 s, and its job lives on | 7 | 1,510 | 0 |
 | Rollback | A node is killed, and its job lives on | 27 | 1,645 | 0 |
 

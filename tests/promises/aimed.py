@@ -5,7 +5,7 @@ They follow the rules of `scenes.py`.
 import contextlib, glob, itertools, json, os, random, re, select, signal, sqlite3, subprocess, sys, time
 from concurrent.futures import ThreadPoolExecutor
 import trials
-from scenes import ALLMEND, BLOCK, Aside, HeldWrites, Model, NotSet, Scene, Upgrade, now
+from scenes import ALLMEND, BLOCK, SECTOR, Aside, HeldWrites, Model, NotSet, Scene, Upgrade, now
 
 
 class Stepped:
@@ -164,6 +164,16 @@ class Features(Upgrade):
         if not self.is_enabled: raise NotSet("the time did not last for turning the features on")
 
 
+class Bypass(InTurn):
+    """A node's control sector takes no more writes, and the node is then killed or paused. The sector is mended only after the recovery."""
+    loads, CASES, CONTROL_SECTORS = "frames,cells,names,publish,locks", [["kill"], ["long-pause"], ["power-cut"]], 33 * BLOCK  # docs/format.md
+    also = dict.fromkeys(["B5", "B6", "B8"], "P19")
+
+    def act(self, a, b, name, kind):
+        self.bad = [dict(offset=self.CONTROL_SECTORS + self.slot(a)["slot"] * SECTOR, bytes=SECTOR, reads=False, writes=True)]
+        self.spoil(), self.run.strike(kind, a), self.bad.clear(), self.spoil()
+
+
 class WeakPreemption(HeldWrites):
     """`held-writes` on an array whose PREEMPT AND ABORT waits for no write."""
     also, disk_options = {"B1": "P17"}, [*HeldWrites.disk_options, "--fault", "preempts_without_waiting=true"]
@@ -234,4 +244,4 @@ class WrongDisk(Aside):
             self.observe("X11", bool(done.returncode) == (name != "mutual"), "mutual CHAP takes the wrong disk, or refuses the right one", disk=name, said=done.stderr[-300:])
 
 
-SCENES = {"confirmed": Confirmed, "silent": Silent, "cut-appends": CutAppends, "databases": Databases, "features": Features, "weak-preemption": WeakPreemption, "lio-reboots": LioReboots, "wrong-disk": WrongDisk}
+SCENES = {"confirmed": Confirmed, "silent": Silent, "cut-appends": CutAppends, "databases": Databases, "features": Features, "bypass": Bypass, "weak-preemption": WeakPreemption, "lio-reboots": LioReboots, "wrong-disk": WrongDisk}
