@@ -1,6 +1,6 @@
 # A store past the end of a file enters it when its node extends it
 
-**Open.** A fix was made and taken out again.
+**Fixed from Linux 6.17,** but for two rare cases. An earlier fix was taken out again.
 
 ## How it showed
 
@@ -20,10 +20,24 @@ So the node only started the drop, watched its own thread's stack until that had
 
 To lose a read that a correct program has made is worse than to keep a store that no program should make. So the fix was undone.
 
-A write-back without a drop clears what lies past the end only since Linux 6.17. The node can ask for one only by a `syncfs` of the whole mount, which every extending write would pay for, and which a truncate cannot wait for.
+A write-back without a drop clears what lies past the end only since Linux 6.17. It was thought, wrongly, that only a `syncfs` of the whole mount could ask for one, and that a truncate would have to wait for it.
 A notification that stores zeros waits for the page's lock, and so can land after the truncate, over a later store.
+
+## Fix
+
+Before a call extends a file that is mapped for writing, the node has the last page written back by `sync_file_range` (`cache/strays.rs`). The kernel clears the tail as the write-back *begins*.
+So a truncate, which holds the request back until its reply, need only start it. No page is dropped.
+
+It costs one call of the node's own, and only if the old end lies inside a page that has been filled. An append drops that page in any case, and pays nothing.
+
+## What is left
+
+- Kernels before 6.17 clear nothing.
+- By reading: a call that does not wait is `WB_SYNC_NONE`, which `fuse_writepages` passes over while the connection is congested. That is the only kind that a truncate can make.
+- The node waits a second for its call, and then extends the file anyway. The call can be stuck behind a drop that waits for this very truncate, though that drop has then cleared the tail itself.
+  To fail the extension would hurt every correct program, for the sake of one that stores past the end.
 
 ## Test
 
-The three `…_takes_no_stray_store_into_the_file` in `exactness::strays` are expected to fail. `neither_growth_nor_a_change_of_times_drops_a_mapped_page` there,
+The three `…_takes_no_stray_store_into_the_file` in `exactness::strays` fail with `4eb8f01`. `neither_growth_nor_a_change_of_times_drops_a_mapped_page` there,
 and the guard `tests/known-bugs/bytes/read_from_another_mount.py extend`, fail with the fix that was undone.

@@ -52,6 +52,10 @@ Mounts and rights:
 - With the feature `drain-marks`, no write that a lost controller holds lands after its node's fence when the array gives old keys back, and `allmend fence` needs no reset merely because it has just logged in.
 - A reboot of an LIO target stopped every node until `fsck`. Mount an existing volume once with this release before the next reboot.
 
+Mappings:
+
+- From Linux 6.17, a store past the end of a mapped file no longer enters the file when its node extends it.
+
 A silent or dead node's kernel:
 
 - Mappings showed old bytes if their node died or was cut off with gigabytes, or tens of thousands of files, mapped. With `stated-leases`, a change to those files now waits until the pages are gone, for at most 20 s,

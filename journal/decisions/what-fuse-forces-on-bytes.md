@@ -43,7 +43,7 @@ A probe on a real mount under 7.3 stored at offset 6,000 of a file of 5,000 byte
 | it is waited for | 0 | 0 | 0 |
 
 So the node could send the last page before it extends a file that is mapped for writing. In a truncate it can only start that, since `fuse_set_nowrite` holds the request back until the reply.
-Whether that is enough inside a truncate was not tried. Before 6.17 the proof stands.
+That proved to be enough, and [has been built](../bugs/a-store-past-the-end-entered-the-file.md#fix). Before 6.17 the proof stands.
 
 6.12.124 clears the tail by itself in an extending truncate or `fallocate`, and in a cached write. That does not help here: our writes are direct, and the node raises the kernel's size before it replies, so the kernel sees no extension.
 

@@ -1,8 +1,9 @@
-//! What a program has stored past the end of a file should stay out of it when the file grows.
+//! What a program has stored past the end of a file stays out of it when the file grows.
 
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
+use allmend_torture::calls::has_linux;
 use rustix::fs::{FallocateFlags, fallocate};
 
 use super::rig::{PAGE, beside, read_write};
@@ -12,7 +13,11 @@ const OLD_END: usize = PAGE + 900;
 const STRAY: usize = OLD_END + 1000;
 
 /// `extend` gives the file a size, which is within its last page or beyond.
-fn expect_no_strays(farm: &Farm, extend: impl Fn(&File, u64)) {
+fn expect_no_strays(extend: impl Fn(&File, u64)) {
+    if !has_linux([6, 17]) {
+        return allmend_env::skipped("a write-back clears no tail on this kernel");
+    }
+    let farm = Farm::new(1);
     for size in [STRAY + 1000, 3 * PAGE] {
         let path = farm.path(0, size.to_string());
         fs::write(&path, [1; OLD_END]).unwrap();
@@ -30,26 +35,19 @@ fn expect_no_strays(farm: &Farm, extend: impl Fn(&File, u64)) {
     farm.finish();
 }
 
-/// The node's own saving of stores can clear the stray one in time.
-fn known_stray(extend: fn(&File, u64)) {
-    allmend_env::known_race("a-store-past-the-end-entered-the-file", "the stray store", move || {
-        expect_no_strays(&Farm::new(1), extend);
-    });
-}
-
 #[test]
 fn a_write_past_the_end_takes_no_stray_store_into_the_file() {
-    known_stray(|file, size| file.write_all_at(&[5], size - 1).unwrap());
+    expect_no_strays(|file, size| file.write_all_at(&[5], size - 1).unwrap());
 }
 
 #[test]
 fn an_allocation_takes_no_stray_store_into_the_file() {
-    known_stray(|file, size| fallocate(file, FallocateFlags::empty(), 0, size).unwrap());
+    expect_no_strays(|file, size| fallocate(file, FallocateFlags::empty(), 0, size).unwrap());
 }
 
 #[test]
 fn a_truncate_takes_no_stray_store_into_the_file() {
-    known_stray(|file, size| file.set_len(size).unwrap());
+    expect_no_strays(|file, size| file.set_len(size).unwrap());
 }
 
 /// Whatever keeps stray stores out must lose none that follows the truncate.

@@ -210,8 +210,13 @@ pub unsafe fn read_to(way: Way, file: &File, address: *mut u8, len: usize, offse
 
 /// Whether a node can read what its callers have submitted to `io_uring`, as it can from Linux 6.10.
 pub fn has_readable_io_uring() -> bool {
+    has_io_uring() && has_linux([6, 10])
+}
+
+/// Whether the kernel has at least this major and minor `version`.
+pub fn has_linux(version: [u32; 2]) -> bool {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
-    has_io_uring() && release.split(['.', '-']).take(2).map(|it| it.parse().unwrap_or(0)).ge([6, 10])
+    release.split(['.', '-']).take(2).map(|it| it.parse().unwrap_or(0)).ge(version)
 }
 
 /// Writes `bytes` by `io_uring`, with the `flags` of `pwritev2`.

@@ -177,6 +177,11 @@ impl Adapter {
             is_answered: false,
             cut_at_pages: self.cache.features.cuts_writes_at_pages,
         };
+        if file.is_mapped() {
+            // A write that begins in the last page has that dropped in any case.
+            let first_page = offset - offset % self.cache.kernel.page_bytes();
+            Box::pin(self.cache.clear_strays(file, first_page, thread)).await;
+        }
         let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;
         failpoint("fuse.write.before_reply").await;
         if has(libc::O_DSYNC) || self.is_closed_unheard(&open, &write, has(libc::O_DIRECT)).await {
@@ -237,6 +242,9 @@ impl Adapter {
         failpoint("fuse.allocate.begin").await;
         let must_confirm = self.is_by_ring_worker(&open, request.header.thread);
         let punches = !matches!(how, Allocate::Reserve { .. });
+        if file.is_mapped() && !keep_size {
+            Box::pin(self.cache.clear_strays(file, end, request.header.thread)).await;
+        }
         let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
         file.note_change();
         let punching = punches.then(|| file.punching());
