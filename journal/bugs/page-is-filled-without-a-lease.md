@@ -16,6 +16,8 @@ No page is filled without a lease. So that a slow disk still gives one, each hea
 A lease must last until the next heartbeat has returned, which is two round trips, so it is four times the disk's latency, between 0.5 and 10 s.
 
 The latency is the second worst of the last eight. By the worst, each single stall of the disk would slow the recoveries of the next 10 s.
+Two stalls still did: after two of 2.6 s, a write waited 8.6 s for a node that was killed 2 s later, where it had waited 1.2 s with `4eb8f01`. So the lease now grows only if the last two heartbeats
+were slow, or half of the eight. That write then waits 1.1 s. After 6 s at 0.6 s for each command, it waits 2.6 s for a kill half a second later, and 0.6 s for one 4 s later.
 
 When the disk gets well, the stated length runs down with the lease that is left. If it fell at once, a short heartbeat could land while the node, which has not heard so, goes by the long one.
 

@@ -49,11 +49,7 @@ pub(crate) struct OwnTerms {
 impl OwnTerms {
     /// The terms of a heartbeat that is being `sent`, and the end of the lease that it will give.
     pub fn state(&self, sent: Instant) -> (Terms, Instant) {
-        let mut latencies =
-            if self.beats_in_doubt.get() > 0 { Default::default() } else { self.latencies.get() };
-        latencies.sort();
-        // The worst is left out, since a single stall says nothing of the next heartbeat.
-        let length = (latencies[LATENCIES - 2] * LEASE_PER_LATENCY).clamp(Timing::LEASE, Timing::LEASE_MAX);
+        let length = self.lease_needed();
         self.lease_until.update(|until| until.max(sent + length));
         let lease_ms = whole_ms(self.lease_until.get() - sent);
 
@@ -63,6 +59,19 @@ impl OwnTerms {
         };
         self.stated_drop_ms.update(|stated| stated.min(drop_ms));
         (Terms { lease_ms, drop_ms, watchdog: self.watchdog.get() }, self.lease_until.get())
+    }
+
+    /// A long lease delays the recovery of this node, so it is only for a disk that stays slow. Stalls with quick
+    /// heartbeats between them say nothing of the next one.
+    fn lease_needed(&self) -> Duration {
+        let mut needs = self.latencies.get().map(|latency| latency * LEASE_PER_LATENCY);
+        let of_last_two = needs[0].min(needs[1]);
+        needs.sort();
+        let stays_slow = of_last_two.max(needs[LATENCIES / 2]) > Timing::LEASE;
+        match stays_slow && self.beats_in_doubt.get() == 0 {
+            true => needs[LATENCIES - 2].min(Timing::LEASE_MAX),
+            false => Timing::LEASE,
+        }
     }
 
     /// Notes that the heartbeat with these `terms` has succeeded, and how long it `took`.
@@ -147,10 +156,19 @@ mod tests {
     }
 
     #[test]
-    fn one_stall_does_not_lengthen_the_lease_but_a_second_does() {
-        let own = OwnTerms::default();
-        let leases = [(0, 5000), (5000, 1), (5100, 600), (5700, 1)].map(|(at, takes)| beat(&own, at, takes));
-        assert_eq!(leases, [500, 500, 500, 2400]);
+    fn the_lease_grows_only_if_two_heartbeats_in_a_row_are_slow_or_half_of_all() {
+        let lease_after = |latencies: &[u16]| {
+            let (own, mut at) = (OwnTerms::default(), 0);
+            for takes in latencies {
+                beat(&own, at, *takes);
+                at += takes;
+            }
+            beat(&own, at, 1)
+        };
+        assert_eq!(lease_after(&[5000]), 500);
+        assert_eq!(lease_after(&[5000, 1, 600, 1, 600]), 500);
+        assert_eq!(lease_after(&[5000, 600]), 2400);
+        assert_eq!(lease_after(&[5000, 1, 600, 1, 600, 1, 600]), 2400);
     }
 
     #[test]

@@ -74,6 +74,20 @@ fn a_silent_node_is_void_as_soon_as_ever_once_a_slow_spell_has_passed() {
 }
 
 #[test]
+fn stalls_of_the_disk_leave_no_longer_lease_for_a_recovery_to_wait_out() {
+    simulate(4, async || {
+        let farm = Farm::start(8, 3).await;
+        for _ in 0..2 {
+            farm.disk.set_faults(Faults { latency_us: 2_000_000, ..Faults::default() });
+            sleep(ms(200)).await;
+            farm.disk.set_faults(Faults::default());
+            sleep(ms(2200)).await;
+        }
+        assert!(farm.node(2).lease_end() <= farm.host(2).now() + Timing::LEASE);
+    });
+}
+
+#[test]
 fn a_node_with_many_pages_is_recovered_at_once_and_lingers_for_as_long_as_it_has_stated() {
     simulate(8, async || {
         let farm = Farm::start(3, 3).await;
