@@ -36,6 +36,20 @@ All four need an index that outlives the node which was changing it. SQLite rebu
 
 The first version had three gaps, all found by reading. The file counted as an index only if this was its first lock. It did not count if its path was unknown, as after another node's move. And only the holder applied the rule, so it lapsed if that ran `4eb8f01`.
 
+Nor were the turns fair. Eight jobs on each of four nodes ran `sqlite3` in a loop, with one insert each time. Their connections overlapped, so one node kept the database, and the others got
+"locking protocol". A node that has been refusing others for 0.1 s now has its own new connections wait for 0.5 s, which is longer than SQLite sleeps between its tries. That needs no message.
+
+| Jobs on each node, for 22 s | Commits on each node | Refused | Longest wait |
+|---|---|--:|--:|
+| 8, `4eb8f01` | 200, 223, 208, 195 | 0 | 9.8 s |
+| 8, turns; the last node left after 8 s | 910, 8, 8, 0 | 16 | 12.9 s |
+| 8, giving way | 181, 257, 16, 260 | 8 | 11.5 s |
+| 2, turns; the last node was killed after 8 s | 146, 136, 61, 32 | 0 | 5.0 s |
+| 2, giving way | 146, 124, 137, 129 | 0 | 1.5 s |
+
+So no node can keep the database, but one can still lose every race for it: SQLite tries less often the longer it has waited. To mend that, the `F_GETLK` would have to wait in the holder's line,
+and keep its place until the `F_SETLK`. That has not been built.
+
 ## Test
 
 `stores_under_a_lock_are_durable_once_*`, in `tests/exactness/saving.rs`. `sqlite.rs` beside it kills a node in a commit, and has three nodes take turns.

@@ -70,3 +70,38 @@ fn jobs_on_several_nodes_that_each_close_a_wal_database_all_get_their_turn() {
     );
     farm.finish();
 }
+
+/// Node 0 makes a connection every 10 ms, and keeps each for 200 ms. Node 1 then commits a row.
+const CROWD: &str = r#"
+import os, sqlite3, time
+connect = lambda node: sqlite3.connect(f"mnt/{node}/db", isolation_level=None, timeout=60)
+db = connect(0)
+db.executescript("pragma journal_mode=wal; create table frames(name)")
+db.close()
+arrivals, arrive = os.pipe()
+for _ in range(20):
+    time.sleep(0.01)
+    if os.fork() == 0:
+        while not os.path.exists("enough"):
+            db = connect(0)
+            db.execute("select count(*) from frames").fetchall()
+            os.write(arrive, b"x")
+            time.sleep(0.2)
+            db.close()
+        os._exit(0)
+for _ in range(40):
+    os.read(arrivals, 1)
+try:
+    connect(1).execute("insert into frames values(1)").connection.close()
+finally:
+    open("enough", "w")
+    assert not any([os.wait()[1] for _ in range(20)])
+"#;
+
+#[test]
+fn short_connections_that_overlap_do_not_keep_a_wal_database_from_another_node() {
+    let farm = Farm::new(2);
+    let job = start(&farm, CROWD, &[]);
+    assert!(job.wait().success(), "{}", job.log());
+    farm.finish();
+}

@@ -46,6 +46,7 @@ pub(crate) struct Advisory {
     guests: RefCell<FxHashMap<(NodeId, Ticket), oneshot::Sender<()>>>,
     quota: RefCell<Quota>,
     last_ticket: Cell<Ticket>,
+    contested: wal_index::Contested,
 }
 
 /// One file on which this node holds locks.
@@ -199,6 +200,9 @@ impl Fs {
     /// Asks every node that has locks on `file` whether one is in the way of `claim`. If none is, returns
     /// the file's turn, and this node's lease is valid at that moment.
     async fn survey(&self, file: FileId, claim: &Claim) -> Result<Result<Guard, Obstacle>> {
+        if claim.bytes == wal_index::IN_USE {
+            self.advisory.contested.give_way(file).await;
+        }
         let here = || self.advisory.obstacle(file, claim, Origin::Here).map(|held| Obstacle(held, None));
         if let Some(kernel) = self.kernel_cache().filter(|_| here().is_some()) {
             kernel.unmappings_heard(file).await;
@@ -239,6 +243,9 @@ impl Fs {
     pub(crate) fn serve_advisory_locks(&self) {
         self.serve(OBSTACLE, async |fs, _, (file, claim): (FileId, Claim)| {
             fs.advisory.obstacle(file, &claim, Origin::Elsewhere)?;
+            if fs.marks_wal_index(file, &claim) {
+                fs.advisory.contested.note_refusal(file);
+            }
             // The program that holds the lock may have closed the file already, and told the asker so. The
             // kernel reports a close a little later, so wait for that and look again.
             if let Some(kernel) = fs.kernel_cache() {
