@@ -41,7 +41,8 @@ Two nodes each appended 600 segments of 10 bytes in a loop. A debug build on fou
 | Writing ahead | 157, 84 | 0 |
 | Keeping the lock | 41, 48 | 0 of 4,000 |
 
-A crash between two pieces can now leave the first without the rest. So can a kill of the caller, and that is not rare: of 40 jobs that were killed while they appended
+A crash between two pieces can now leave the first without the rest.
+At first a node that *left* did so too, in 2 of 2 tries, since it refused every write from the signal on. It now takes the remaining pieces, and waits for them as a recall does. So can a kill of the caller, and that is not rare: of 40 jobs that were killed while they appended
 300 segments in a loop, 24 left the first 256 in the file. With writing ahead, none of 40 did. The scene `cut-appends` of `tests/promises` shows it.
 
 ## The kernel's setting

@@ -369,6 +369,21 @@ fn appends_of_many_segments_that_race_are_each_written_whole() {
     farm.finish();
 }
 
+#[test]
+fn a_node_that_leaves_first_finishes_an_append_of_many_segments() {
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    let mut log = File::options().append(true).create(true).open(node.path("log")).unwrap();
+    let call = move || log.write_vectored(&[IoSlice::new(b"a"); 600]).unwrap();
+    let count = hold(&node, "fuse.write.before_reply", call, || {
+        farm.shell(&format!("kill {}", node.pid()));
+        wait_until("it to refuse calls", || rustix::fs::statfs(node.path("log")).is_err());
+    });
+    assert!(node.wait().success());
+    assert_eq!((count, fs::read(farm.path(1, "log")).unwrap()), (600, vec![b'a'; 600]));
+    farm.finish();
+}
+
 /// Appends 600 segments through `log`, by `RWF_APPEND`. The last is the one byte of a local file, which is given to
 /// `meddle` once the first request has been written. The same thread `then` goes on with the call's count.
 fn append_while_the_buffer_changes(

@@ -120,6 +120,11 @@ impl Pieces {
         self.awaited().is_some()
     }
 
+    /// Whether one of those comes through `inode`.
+    pub fn are_awaited_through(&self, inode: NodeId) -> bool {
+        self.unfinished.borrow().iter().any(|append| append.inode == inode && append.is_awaited.get())
+    }
+
     fn awaited(&self) -> Option<Rc<Append>> {
         self.unfinished.borrow().iter().find(|append| append.is_awaited.get()).cloned()
     }
