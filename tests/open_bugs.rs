@@ -32,6 +32,17 @@ fn a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing() {
 }
 
 #[test]
+fn a_read_that_the_gate_holds_up_keeps_its_write_lease() {
+    known_bug("the-gate-breaks-a-write-lease", "not permitted", || {
+        let farm = Farm::new(1);
+        let job = "import fcntl, os, signal; signal.signal(signal.SIGIO, signal.SIG_IGN); \
+            file = os.open('0/file', os.O_RDWR | os.O_CREAT); \
+            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK); os.read(file, 1)";
+        assert_eq!(farm.shell(&format!("unshare -m python3 -c \"{job}\" 2>&1 || true")), "");
+    });
+}
+
+#[test]
 fn a_file_that_is_being_written_does_not_start_once_another_node_has_made_it_executable() {
     known_bug("running-program-is-guarded-on-one-node", "it has started", || {
         let farm = Farm::new(2);

@@ -28,6 +28,12 @@ before it died hung for as long as the gate was kept. The watchdog now fails tho
 So the gate stays shut only until the sizes are raised. That is enough to end the choice: seeks are now waited for without a limit, and reads wait with them.
 It stays shut for good only where the sizes cannot be raised, as after `umount -f`. There `EPERM` takes the place of a wrong answer.
 
+Two wrong errors were found later, both for reads that wait at the gate when their node ends:
+
+- `EPERM`, if the node died while the kernel was opening the file of an event for it. A node now takes no event until it has a lease.
+- `ECONNABORTED`, for 40 of 40 reads on a node that was paused, fenced and woken. They sent their requests just as the watchdog ended the connection. It now fails requests for 0.3 s first.
+  To do so only if the gate's queue had events was not enough: the test still failed in 2 runs of 3, probably since the node had been paused on its way to take them.
+
 ## Cost
 
 The caller's processor time, on two mounts of one release build, of which one had the marks. Medians of 201 alternating rounds, with caller and node on one core:
@@ -40,8 +46,7 @@ The caller's processor time, on two mounts of one release build, of which one ha
 
 So a read costs about 0.1 µs more. That is little beside a request, but will show once reads are served from the page cache. What the marks add to an `open` is lost in the difference between the two nodes.
 
-Each node takes one of root's 128 fanotify groups, and does without the gate if none is left. By reading: if a program holds a write lease (`F_SETLEASE`) on the file of a read that is held up,
-the kernel's open breaks that lease, and the read gets `EPERM`.
+Each node takes one of root's 128 fanotify groups, and does without the gate if none is left. The gate [breaks a write lease](../bugs/the-gate-breaks-a-write-lease.md).
 
 ## Test
 

@@ -34,6 +34,9 @@ const SILENT_POLL: Duration = Duration::from_millis(20);
 /// `ENOTCONN`, and whoever has just reaped the node should not get that.
 const REFUSING: Duration = Duration::from_millis(1500);
 
+/// The same after any other end, for the reads that the gate has held up. They send their requests only once it is gone.
+const REFUSING_HELD_READS: Duration = Duration::from_millis(300);
+
 /// Sweepers that all sleep for this long, though requests are being failed, need the connection to end.
 const STUCK_AFTER: Duration = Duration::from_secs(5);
 
@@ -199,12 +202,17 @@ impl Watch<'_> {
         ];
         self.complete(&mut sweeps, has_all_requests);
         let [pages, ends] = &sweeps;
+        let refusing = match self.gate.get() {
+            _ if has_all_requests && was_killed => REFUSING,
+            Some(_) => REFUSING_HELD_READS,
+            None => Duration::ZERO,
+        };
         if ends.is_done() {
             // Every read now sends a request, and so fails with `ENOTCONN` like any other call.
             self.close_gate();
         }
-        let until = now() + REFUSING;
-        while has_all_requests && was_killed && now() < until && kernel.refuse_requests(SILENT_POLL) {
+        let until = now() + refusing;
+        while now() < until && kernel.refuse_requests(SILENT_POLL) {
             self.answer(pages.is_done());
         }
         _ = rustix::io::write(self.abort, b"1");
