@@ -108,6 +108,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [promises taken back](checks/promises-taken-back-at-548bb41.md): where the documents once contradicted the promises.
 - The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md) and [a984afa](checks/promise-check-a984afa.md).
 - [mounts and names](checks/mounts-and-names-after-4eb8f01.md): a second reading of the changed tests, and real mounts beside those of `4eb8f01`.
+- [bytes-at-the-kernels-edge](checks/bytes-at-the-kernels-edge.md): a second reader's verdicts on changed tests, and what real mounts then showed.
 - [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
 - [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
@@ -138,6 +139,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The close of a direct descriptor of io_uring confirmed nothing](bugs/a-rings-close-confirmed-nothing.md)
 - [A seek on a node that was leaving found an end at 2^62](bugs/a-seek-found-the-hidden-end.md)
 - [A job that got no processor held up a file for every node](bugs/a-starved-job-holds-up-a-file.md)
+- [The read gate breaks a write lease, and fails the read](bugs/the-gate-breaks-a-write-lease.md)
 - [A store past the end of a file enters it when its node extends it](bugs/a-store-past-the-end-entered-the-file.md)
 - [A thread that runs over a second late undoes what its kernel has been told since](bugs/a-thread-that-runs-late-undoes-news.md)
 - [An ordinary user's mount went by an old mode](bugs/a-users-mount-goes-by-an-old-mode.md)

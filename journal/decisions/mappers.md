@@ -35,6 +35,9 @@ Medians on another node than the mapper. A debug build on four cores of a busy m
 | The same for 1 MiB | 2,060 µs | 8,260 µs |
 | The same for `fstat` | 13 µs | 780 µs |
 
+Three nodes that had the file open before it was mapped made 450 reads of 64 KiB a second each, where a release build of `4eb8f01` made 6,800. When the mapper was paused they waited 3.0 s, where they had waited 0.1 s.
+Any later `open` takes the lock, which ends both costs until the mapper's next fault.
+
 So an idle writable mapping now slows all other readers of its file. To give the lock up after so many questions, as a directory's owner does, would bring the loss back: an idle mapping and a pinned one look the same.
 
 ## The node still stores a read's bytes where a look says

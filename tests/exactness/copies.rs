@@ -127,7 +127,8 @@ fn a_copy_that_finds_all_its_pages_present_is_kept() {
             let bytes = vec![round; LEN];
             (0..LEN).step_by(PAGE).for_each(|offset| _ = mapping.get(offset));
             mapping.copy_as_a_stranger(&bytes);
-            assert!(file.sync_all().is_err() || is_full_of(&farm, round), "the copy was lost");
+            file.sync_all().unwrap();
+            assert!(is_full_of(&farm, round), "the copy was lost");
         }
     });
 }

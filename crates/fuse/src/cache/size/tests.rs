@@ -29,6 +29,8 @@ struct Slow {
     heeds_loans: Cell<bool>,
     /// Whether those that sleep do so on an inode's lock.
     is_behind_a_lock: Cell<bool>,
+    /// Whether the thread that raises a size is asleep in the kernel, though the node's others are starved.
+    is_raiser_asleep: Cell<bool>,
     /// Whether it has yet to act on the reply that makes the inode.
     lacks_inode: Cell<bool>,
     /// Whether the inode's lock is free. `None` if the node cannot reach the inode.
@@ -57,7 +59,7 @@ impl Kernel for Slow {
     }
 
     fn has_yet_to_raise(&self, _: NodeId) -> bool {
-        self.is_starved.get()
+        self.is_starved.get() && !self.is_raiser_asleep.get()
     }
 
     fn expire_attributes(&self, _: NodeId) -> bool {
@@ -413,6 +415,15 @@ fn a_size_is_not_taken_for_raised_while_the_nodes_own_threads_wait_for_a_process
     play(async |kernel, cache, inode| {
         kernel.is_starved.set(true);
         assert!(timeout(60 * WAIT_MAX, cache.raise_size(inode, 8192, true)).await.is_err());
+    });
+}
+
+#[test]
+fn a_look_at_the_size_is_waited_for_though_the_thread_that_raises_it_is_asleep() {
+    play(async |kernel, cache, inode| {
+        kernel.is_starved.set(true);
+        kernel.is_raiser_asleep.set(true);
+        assert!(timeout(5 * WAIT_MAX, cache.raise_size(inode, 8192, true)).await.is_err());
     });
 }
 
