@@ -17,7 +17,9 @@ It has the range written back by `sync_file_range`, commits, and answers. A `rea
 - **Any trouble ends in taking the lock,** which is the old way. At first the asker waited for a live mapper without limit. A test that holds a write-back until the lock is recalled then hung. The limit is now 5 s.
 - **A write-back for a reader waits for [a ring's read that is being made again](../bugs/a-ring-was-not-seen.md),** as a recall does. At first it did not, since it drops nothing. But once a file has lost
   pages, the node cannot tell such a write-back from a drop. A reader every millisecond then spoilt all nine tries, and the read failed with `EIO`: in 10 runs of 10, and in none of 10 with the wait.
-  One `open` on the other node is enough for that first drop (`a_long_read_into_a_mapping_that_has_lost_pages_before_is_kept_too`). The read gate was suspected first, wrongly.
+  One `open` on the other node is enough for that first drop (`a_long_read_into_a_mapping_that_has_lost_pages_before_is_kept_too`).
+  The search began because its twin without that `open` had failed three times of three on a quiet machine, whose output is not at hand. On a busy one it never failed, nor saw a drop,
+  whatever the reader's pace or start. So that those failures had this cause is likely, and not shown.
 
 ## What was not
 
