@@ -23,3 +23,16 @@ since the next reader may fill them. A first attempt left it there, and one run 
 ## Cost
 
 A look at `/proc` every 200 ms for each read that has waited that long.
+
+## Open: on one machine the test never saw its writer wait
+
+On a quiet machine with 32 cores the test failed three times of three, with "gave up waiting for the writer to wait". That is before the kill
+that it is about. The cause is not known. On four cores of a busy machine (Linux 7.3) it passed about 200 times of 200, also at real-time priority and with a release build.
+
+| Guess | What was seen |
+|---|---|
+| The read-ahead is given up before the writer comes, since there is no grace just after another call was given up. | That happens, but the writer then waits for its own reply. It does so even with no read-ahead at all. |
+| The data is still in the node's memory. | `close` has written it back. A copy of the scene that forks, and so takes milliseconds, passed 24 times of 24. |
+| Without a lease, the read gate or the watchdog holds the writer elsewhere. | With the reader 0 to 11 s into the stall, the writer was always in `folio_wait_bit_common` or `request_wait_answer`. Up to 1.2 s, which is as far as it was tried, 4eb8f01 did the same. |
+
+Not ruled out: that machine's kernel has another name for the wait on a page, or the write ends in an error. The test now prints the writer's `wchan`, stack, exit status and output, which tells these apart.
