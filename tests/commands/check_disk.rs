@@ -55,6 +55,22 @@ fn a_new_volume_shows_nobody_as_fenced_until_its_disk_is_checked() {
 }
 
 #[test]
+fn a_signal_during_the_trials_leaves_no_reservation_behind() {
+    for signal in [Signal::INT, Signal::TERM, Signal::HUP] {
+        let farm = Farm::unformatted(Setup::default());
+        let before = state_of(&farm);
+        // The made-up node tries to write this sector, once the disk is reserved.
+        tell_disk(&farm, &["faults", r#"slow_ranges=[{"offset":512,"bytes":512,"delay_ms":1000}]"#]);
+        let check = farm.start(allmend(["check-disk", &farm.url()]));
+        wait_until("the trials to begin", || disk_stats(&farm)["total"]["slowed"] != 0);
+        check.signal(signal);
+        check.wait();
+        tell_disk(&farm, &["faults", "slow_ranges=[]"]);
+        assert!(state_of(&farm) == before, "something is left behind after {signal:?}");
+    }
+}
+
+#[test]
 fn it_says_how_many_nodes_the_registrations_allow() {
     let farm = Farm::with(0, two_controllers());
     tell_disk(&farm, &["faults", "registrations_max=128"]);

@@ -6,8 +6,10 @@ use allmend_cluster::Room;
 use allmend_format::SLOTS_MAX;
 use allmend_iscsi::{Disk, Finding, Verdict};
 use anyhow::{Context, Result, bail};
+use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connect::DiskArgs;
+use crate::process::{QuitSignals, complain};
 
 const EXAMPLES: &str = "\
 It changes no data. Its trials reset the LUN and fill its table of registrations for a moment, so they are not made
@@ -43,7 +45,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let claims_enough = show(&allmend_cluster::read_claims(&disk).await?);
         let trials = async {
             check_unused(&disk, args.force).await?;
-            anyhow::Ok(allmend_cluster::run_trials(&disk, args.nodes.unwrap_or(NODES_TRIED).into()).await?)
+            let trials = allmend_cluster::run_trials(&disk, args.nodes.unwrap_or(NODES_TRIED).into());
+            anyhow::Ok(finish_despite_a_signal(trials).await??)
         };
         let (findings, room) = trials.await.context("cannot try a fence")?;
         let fences = show(&findings);
@@ -52,6 +55,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
     })?;
     println!("{} is {}fit for a volume.", args.disk.url, if is_fit { "" } else { "not " });
     Ok(if is_fit { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The `trials` reserve the disk, and only their end undoes that. So they outlast a lost terminal and one request to quit.
+async fn finish_despite_a_signal<T>(trials: impl Future<Output = T>) -> Result<T> {
+    let (mut signals, _ignored) = (QuitSignals::new()?, signal(SignalKind::hangup())?);
+    let second_signal = async {
+        signals.next().await;
+        complain(
+            "Finishing the trials first, or their reservation would stay. Interrupt again to stop at once.",
+        );
+        signals.next().await;
+    };
+    tokio::select! {
+        outcome = trials => Ok(outcome),
+        () = second_signal => bail!(
+            "interrupted; if the disk is for other software, clear its reservation, which keeps that from writing"
+        ),
+    }
 }
 
 /// Fails if the trials could disturb somebody.
