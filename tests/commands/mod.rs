@@ -1,5 +1,6 @@
 //! Each command, as an administrator meets it.
 
+mod as_typed;
 mod check_disk;
 mod disk;
 mod fsck;

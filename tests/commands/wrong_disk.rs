@@ -57,7 +57,7 @@ fn a_mount_that_names_its_volume_takes_no_other_while_the_right_portal_is_down()
     mount(&other, &volume[1..]).expect_refusal("32 hexadecimal digits");
 
     farm.start_disk();
-    let as_typed = format!("{}-{}", &volume[..8], &volume[8..]).to_uppercase();
+    let as_typed = format!("{}-{}:", &volume[..8], &volume[8..]).to_uppercase();
     farm.spawn(0, |mount| _ = mount.args(["--volume", &as_typed])).wait_until_mounted();
     farm.finish();
 }

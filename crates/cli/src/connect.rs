@@ -114,9 +114,9 @@ impl DiskArgs {
     }
 }
 
-/// Reads a volume's ID, also if it has been written with the hyphens of a UUID.
+/// Reads a volume's ID, also with the hyphens of a UUID, or with the colon that `mkfs` and `status` print after it.
 fn parse_volume(text: &str) -> Result<VolumeId, &'static str> {
-    let digits = text.trim().replace('-', "");
+    let digits = text.trim().trim_end_matches(':').replace('-', "");
     let is_whole = digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
     match u128::from_str_radix(&digits, 16) {
         Ok(id) if is_whole => Ok(VolumeId(id.to_be_bytes())),

@@ -39,7 +39,7 @@ enum Command {
         #[command(flatten)]
         disk: DiskArgs,
         /// Their names, or `all`.
-        #[arg(value_name = "NAME", required = true, value_delimiter = ',', value_parser = parse)]
+        #[arg(value_name = "NAME", required = true, value_parser = parse)]
         chosen: Vec<Choice>,
     },
 }
@@ -48,7 +48,13 @@ enum Command {
 type Choice = Vec<Feature>;
 
 fn parse(text: &str) -> Result<Choice, String> {
-    Ok(if text.eq_ignore_ascii_case("all") { Feature::ALL.to_vec() } else { vec![text.parse()?] })
+    let one = |name: &str| match name.trim().eq_ignore_ascii_case("all") {
+        true => Ok(Feature::ALL.to_vec()),
+        false => name.parse().map(|feature| vec![feature]),
+    };
+    // In `a, b` the shell leaves the comma at the end of a word.
+    let choices: Result<Vec<Choice>, String> = text.trim_matches([',', ' ']).split(',').map(one).collect();
+    Ok(choices?.concat())
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {

@@ -1,6 +1,7 @@
 //! CHAP (RFC 1994) with MD5, the one login method that every array has. Either end may challenge the other.
 
 use std::fs::File;
+use std::io::Read;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::{fmt, io};
@@ -41,12 +42,18 @@ pub struct Credentials {
 impl Chap {
     /// Reads a file that only its owner can use. See [`Self::parse`].
     pub fn from_file(path: &Path) -> io::Result<Chap> {
-        let file = File::open(path)?;
+        let mut file = File::open(path)?;
         // With an ACL, the group's bits are the most that any of its entries grants.
         if file.metadata()?.permissions().mode() & 0o066 != 0 {
             return Err(io::Error::other("other users can read or change it, so `chmod 600` it"));
         }
-        Chap::parse(&io::read_to_string(file)?)
+        let mut bytes = Vec::new();
+        file.read_to_end(&mut bytes)?;
+        // This heeds the byte-order mark with which Windows begins UTF-8 and UTF-16.
+        match encoding_rs::UTF_8.decode(&bytes) {
+            (text, _, false) => Chap::parse(&text),
+            _ => Err(violation("its encoding is unknown, so save it as UTF-8")),
+        }
     }
 
     /// Reads the initiator's line, `USER:SECRET`, and the target's if there is a second.
@@ -69,6 +76,12 @@ impl Credentials {
     fn parse(line: &str) -> io::Result<Credentials> {
         match line.split_once(':') {
             Some((user, secret)) if !user.is_empty() && secret.len() >= SECRET_BYTES_MIN => {
+                // It is not cut off, since the array may have it too.
+                if [user, secret].iter().any(|part| part.trim() != *part) {
+                    tracing::warn!(
+                        "a CHAP user or secret begins or ends with a space, which counts as part of it"
+                    );
+                }
                 Ok(Credentials { user: user.to_owned(), secret: secret.to_owned() })
             }
             _ => Err(violation(

@@ -1,0 +1,49 @@
+//! Secrets and lists are understood as editors save them and as people type them.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
+
+use crate::common::{Farm, Setup};
+
+const SECRETS: &str = "farm:correct-horse-battery\r\nsan:another-long-secret\r\n";
+
+fn save(file: &Path, bytes: impl AsRef<[u8]>) -> &'static str {
+    fs::write(file, bytes).unwrap();
+    fs::set_permissions(file, PermissionsExt::from_mode(0o600)).unwrap();
+    file.to_str().unwrap().to_owned().leak()
+}
+
+#[test]
+fn secrets_that_windows_has_saved_work_and_a_stray_space_is_named() {
+    let home = Farm::empty(Setup::default());
+    let disk_options = vec!["--chap-file", save(&home.dir().join("of-disk"), SECRETS)];
+    let farm = Farm::unformatted(Setup { disk_options, ..Setup::default() });
+    let log_in = |bytes: Vec<u8>| {
+        farm.run([
+            "check-disk",
+            &farm.url(),
+            "--nodes=2",
+            "--chap-file",
+            save(&home.dir().join("of-node"), bytes),
+        ])
+    };
+    let marked = format!("\u{feff}{SECRETS}");
+    log_in(marked.clone().into()).expect_success();
+    log_in(marked.encode_utf16().flat_map(u16::to_le_bytes).collect()).expect_success();
+    log_in(b"farm:caf\xe9-in-latin-1".into()).expect_refusal("save it as UTF-8");
+    log_in(SECRETS.replace('\r', " ").into()).expect_refusal("ends with a space");
+}
+
+#[test]
+fn features_may_be_listed_with_commas_and_spaces() {
+    let farm = Farm::new(0);
+    let enable = |names: &[&str]| farm.run([&["features", "enable", &farm.url()], names].concat());
+    for names in
+        [&["drain-marks,", "stated-leases"][..], &["Drain_Marks,stated-leases"], &["drain-marks, all"]]
+    {
+        let said = enable(names).expect_success();
+        assert!(said.contains("drain-marks was on") && said.contains("stated-leases was on"), "{said}");
+    }
+    enable(&[""]).expect_refusal("no such feature");
+}
