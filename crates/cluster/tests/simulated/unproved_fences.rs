@@ -68,7 +68,8 @@ fn if_that_write_lies_behind_a_lost_portal_the_proof_is_a_reset() {
         let (farm, victim) = hold_a_write(2, unknown_vendor).await;
         farm.disk.set_controller(0, pick(&[Dead, Hung]));
         // The others' own resets wait for that write too, and only then do they begin to count the victim's silence.
-        check_recovery_within(ms(30_000), &farm, victim).await;
+        // That adds up to 6 s to the bound of the other tests.
+        check_recovery_within(ms(28_000), &farm, victim).await;
     });
 }
 

@@ -78,7 +78,7 @@ impl Rig {
     pub fn has_every_path(&mut self) -> bool {
         let paths = self.options.controllers.min(2);
         self.status()
-            .is_ok_and(|slots| slots.iter().all(|slot| slot.state != "active" || slot.paths >= paths))
+            .is_ok_and(|slots| slots.iter().all(|slot| slot.state != "active" || slot.paths == paths))
     }
 
     /// Returns once the disk has shut `node` out.
