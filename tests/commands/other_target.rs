@@ -115,6 +115,8 @@ fn writes_in_flight_on_a_portal_group_that_goes_away_are_outwaited_before_the_ot
             assert!(began.elapsed() >= COMMAND_TIMEOUT);
             switch(group, true, OPTIMIZED);
         }
+        // The new path is registered after those writes were sent, so each drain may reset the unit, but only once.
+        assert!(disk.stats().resets <= disk.stats().failovers);
         disk.unregister().await.unwrap();
     });
 }
