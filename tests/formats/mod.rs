@@ -9,6 +9,8 @@
 //! | `format-2` | files of every kind |
 //! | `format-2-worn` | unfinished holes, a growth, a spare in use, a moved control sector and the superblock's stand-in |
 //! | `format-2-worn-half-repaired` | the mark of an unfinished repair |
+//! | `format-2-features` | `stated-leases` and a heartbeat's terms, `drain-marks` and a mark, `sector-bypass` and a bypass, `retired-blocks` and such a block |
+//! | `format-2-features-half-repaired` | those features with the mark of an unfinished repair |
 //!
 //! When the format gains a feature, teach `freeze_a_volume` to use it, and add a volume:
 //!
@@ -22,7 +24,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use crate::common::*;
-use allmend_format::{BLOCK_BYTES, Plan, SECTOR_BYTES, Slot, Superblock};
+use allmend_format::slot::{Control, Heartbeat};
+use allmend_format::view::Head;
+use allmend_format::{BLOCK_BYTES, BlockAddr, Features, InSector, Plan, SECTOR_BYTES, Slot, Superblock};
 
 /// How the name of a volume ends that was frozen in the middle of a repair.
 const HALF_REPAIRED: &str = "-half-repaired";
@@ -109,6 +113,52 @@ fn repair(farm: &Farm, options: &[&str]) {
     assert_eq!(outcome.status.code(), Some(1), "{}", outcome.output);
 }
 
+/// Has the edge of a hole go bad while no spare can be written. Gives the offset of the block that is retired for it.
+fn retire_a_block(farm: &Farm, layout: &Superblock) -> u64 {
+    fs::write(farm.mount(0).path("relocated"), [b'r'; 3 * BLOCK_BYTES]).unwrap();
+    farm.unmount_all();
+    let inode = farm.must(["inspect", &farm.url(), "inode", "/relocated"]);
+    let extent = inode.split_once("from its block 0: blocks ").unwrap().1;
+    let edge =
+        BlockAddr(extent.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap()).offset();
+
+    farm.mount(0);
+    let call = begin_hole(farm, 0, ["--punch-hole", "-o1000", "-l9000", "relocated"]);
+    let spares = layout.spare_area();
+    let ranges = [(edge, SECTOR_BYTES as u64), (spares.start, spares.end - spares.start)]
+        .map(|(offset, bytes)| format!(r#"{{"offset":{offset},"bytes":{bytes},{WRITES}}}"#));
+    set_fault(farm, &format!("bad_ranges=[{}]", ranges.join(",")));
+    farm.node(0).clear_failpoints();
+    assert!(call.wait().success());
+    farm.node(0).wait_for_log("being taken out of use");
+    set_fault(farm, "bad_ranges=[]");
+    farm.unmount_all();
+    edge
+}
+
+/// Starts `fallocate` with the options and the file in `hole`, and holds it once the hole has been recorded.
+fn begin_hole(farm: &Farm, node: usize, hole: [&str; 4]) -> Process {
+    // The first write only tries the edges. The second would zero them.
+    farm.node(node).set_failpoints("fs.write_back.before_data hold 1");
+    let mut fallocate = Command::new("fallocate");
+    fallocate.args(&hole[..3]).arg(farm.path(node, hole[3]));
+    let call = farm.start(fallocate);
+    farm.node(node).wait_for_failpoint("fs.write_back.before_data");
+    call
+}
+
+/// A flag alone would not show that a later version still reads what its feature writes.
+fn expect_features_in_use(disk: &[u8], superblock: &Superblock) {
+    let sector = |offset: u64| disk[offset as usize..].first_chunk().unwrap();
+    let (volume, slot) = (superblock.volume, Slot(1));
+    assert!(superblock.features.contains(Features::OF_NEW_VOLUMES));
+    assert_eq!(Head::decode(sector(superblock.view_offset(0)), volume, 0).unwrap().bypasses.len(), 1);
+    let control = Control::decode(sector(superblock.control_offset(slot)), volume, slot.0).unwrap();
+    assert!(control.drains.is_draining().is_some());
+    let terms = Heartbeat::decode(sector(superblock.heartbeat_offset(slot)), volume, slot.0).unwrap().terms;
+    assert!(terms.lease_ms > 0 && terms.watchdog.is_some());
+}
+
 #[test]
 fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
     let paths = fs::read_dir(specimens()).unwrap().map(|entry| entry.unwrap().path());
@@ -154,46 +204,50 @@ fn freeze_a_volume() {
     farm.must(["fsck", &farm.url()]);
     farm.must(["grow", &farm.url(), "--slots", "3"]);
 
-    // A repair moves two sectors that cannot be read, and a spare takes the place of one that cannot be written.
     let plan = Plan { slots: Some(2), journal_bytes: Some(4 << 20) };
     let layout = Superblock::plan(256 << 20, plan, || 1).unwrap();
+    let retired = retire_a_block(&farm, &layout);
+
+    // A repair moves two sectors that cannot be read, and a spare takes the place of one that cannot be written.
     let (control, root) = (layout.control_offset(Slot(0)), layout.root().block().offset());
     set_fault(&farm, &bad_sectors(&[(0, READS), (control, READS)]));
     repair(&farm, &["--lost-sectors", &format!("0,{}", control / SECTOR_BYTES as u64)]);
     set_fault(&farm, &bad_sectors(&[(root, WRITES)]));
 
-    (0..2).for_each(|node| _ = farm.mount(node));
+    // The third node dies with a control sector that cannot be written, so the view takes that sector's place.
+    (0..3).for_each(|node| _ = farm.mount(node));
+    let bypassed = layout.control_offset(Slot(2));
+    set_fault(&farm, &bad_sectors(&[(root, WRITES), (bypassed, WRITES)]));
+    farm.node(2).kill();
+    wait_until("its recovery", || farm.must(["status", &farm.url()]).contains("2 of 3 slots taken"));
+
     farm.shell(BEFORE_HOLES);
     farm.shell(POPULATE);
     fs::write(farm.path(0, "orphan"), contents(0, 5000)).unwrap();
     let orphan = File::open(farm.path(0, "orphan")).unwrap();
     fs::remove_file(farm.path(0, "orphan")).unwrap();
     farm.shell("sync 0 1; cat 1/zeroed >/dev/null");
-    let begin_hole = |node: usize| {
-        // The first write only tries the edges. The second would zero them.
-        farm.node(node).set_failpoints("fs.write_back.before_data hold 1");
-        let mut fallocate = Command::new("fallocate");
-        fallocate.args(&HOLES[node][..3]).arg(farm.path(node, HOLES[node][3]));
-        let call = farm.start(fallocate);
-        farm.node(node).wait_for_failpoint("fs.write_back.before_data");
-        call
-    };
-    let calls = [0, 1].map(begin_hole);
+    let calls = [0, 1].map(|node| begin_hole(&farm, node, HOLES[node]));
     (0..2).for_each(|node| farm.node(node).kill());
     drop((orphan, calls));
     let freeze = |image: &Path| {
         set_fault(&farm, "bad_ranges=[]");
         farm.shell(&format!("qemu-img convert -O raw {} ../raw", lun(&farm)));
+        let disk = fs::read(farm.dir().join("raw")).unwrap();
+        let superblock = Superblock::decode(&disk[..BLOCK_BYTES]).unwrap();
+        if image == images[0] {
+            expect_features_in_use(&disk, &superblock);
+        }
         // The commits lie in each ring's first mebibyte. The rest is the reserve's filler, which does not compress.
         let raw = File::options().write(true).open(farm.dir().join("raw")).unwrap();
-        for ring in [0, 1].map(|slot| layout.journal_area(Slot(slot))) {
+        for ring in superblock.all_slots().map(|slot| superblock.journal_area(slot)) {
             raw.write_all_at(&vec![0; (3 << 20) - BLOCK_BYTES], ring.start + (1 << 20)).unwrap();
         }
         farm.shell(&format!(
             "qemu-img convert -c -f raw -O qcow2 -o cluster_size=4096 ../raw {}",
             image.display()
         ));
-        let fault = bad_sectors(&[(control, BOTH), (root, BOTH)]);
+        let fault = bad_sectors(&[(control, BOTH), (root, BOTH), (bypassed, WRITES), (retired, WRITES)]);
         set_fault(&farm, &fault);
         fs::write(image.with_extension("faults"), fault + "\n").unwrap();
     };
