@@ -59,13 +59,13 @@ fn a_signal_during_the_trials_leaves_no_reservation_behind() {
     for signal in [Signal::INT, Signal::TERM, Signal::HUP] {
         let farm = Farm::unformatted(Setup::default());
         let before = state_of(&farm);
-        // The made-up node tries to write this sector, once the disk is reserved.
-        tell_disk(&farm, &["faults", r#"slow_ranges=[{"offset":512,"bytes":512,"delay_ms":1000}]"#]);
+        // The count of registrations, which follows the reset, then takes seconds.
+        tell_disk(&farm, &["faults", "latency_us=20000"]);
         let check = farm.start(allmend(["check-disk", &farm.url()]));
-        wait_until("the trials to begin", || disk_stats(&farm)["total"]["slowed"] != 0);
+        wait_until("the reset", || disk_stats(&farm)["total"]["resets"] != 0);
         check.signal(signal);
+        tell_disk(&farm, &["faults", "latency_us=0"]);
         check.wait();
-        tell_disk(&farm, &["faults", "slow_ranges=[]"]);
         assert!(state_of(&farm) == before, "something is left behind after {signal:?}");
     }
 }
