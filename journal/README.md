@@ -109,6 +109,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md) and [a984afa](checks/promise-check-a984afa.md).
 - [mounts and names](checks/mounts-and-names-after-4eb8f01.md): a second reading of the changed tests, and real mounts beside those of `4eb8f01`.
 - [bytes-at-the-kernels-edge](checks/bytes-at-the-kernels-edge.md): a second reader's verdicts on changed tests, and what real mounts then showed.
+- [arrays, fences and sectors](checks/arrays-after-4eb8f01.md): a second reading of the changed tests, and the new commands as an administrator uses them.
 - [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
 - [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
