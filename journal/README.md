@@ -383,6 +383,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A disk that stalled for 2.2 s in every 4 prevented all recovery](bugs/stuttering-disk-prevents-recovery.md)
 - [Moves of directories starved when all nodes tangled the same few](bugs/tangled-moves-starve.md)
 - [The load driver's tests ended before their scenes had begun](bugs/the-load-drivers-tests-ran-out-of-time.md)
+- [Torture's rehearsal trusted tmpfs to list every name](bugs/tmpfs-skips-names-in-a-listing.md)
 - [The simulator's search for an order gives up on a history that seems right](bugs/the-search-gives-up-on-a-right-history.md)
 - [The simulator blamed a fenced node for `EIO`](bugs/the-simulator-blamed-a-fenced-node-for-eio.md)
 - [The simulator logged in while both controllers were away](bugs/the-simulator-logged-in-during-a-failover.md)
