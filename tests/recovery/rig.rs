@@ -379,10 +379,10 @@ pub fn slots(status: &Value) -> impl Iterator<Item = &Value> {
     status["slots"].as_array().unwrap().iter()
 }
 
-/// The object in a command's output, which may have log lines before it.
-fn json(output: &str) -> Value {
-    serde_json::from_str(&output[output.find('{').unwrap()..])
-        .unwrap_or_else(|error| panic!("{error}: {output}"))
+/// The object or array in a command's output, which may have log lines before it.
+pub fn json(output: &str) -> Value {
+    let text: String = output.lines().skip_while(|line| !line.starts_with(['{', '['])).collect();
+    serde_json::from_str(&text).unwrap_or_else(|error| panic!("{error}: {output}"))
 }
 
 fn count_files(dir: &Path) -> u64 {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use allmend_format::Protocols;
 
-use super::rig::{Rig, crash, setup, slots};
+use super::rig::{Rig, crash, json, setup, slots};
 use crate::common::{Node, Setup, use_release};
 
 /// Starts a release that speaks from `oldest` to `newest` versions past this one's newest.
@@ -61,7 +61,7 @@ fn as_previous(command: &mut Command) {
 
 fn all_features_are(rig: &Rig, state: &str) -> bool {
     let listed = rig.farm.must(["features", "list", &rig.farm.url(), "--json"]);
-    let features: Vec<serde_json::Value> = serde_json::from_str(&listed).unwrap();
+    let features: Vec<serde_json::Value> = serde_json::from_value(json(&listed)).unwrap();
     !features.is_empty() && features.iter().all(|feature| feature["state"] == state)
 }
 
