@@ -45,3 +45,19 @@ It had 2 GiB mapped. Seconds on another node, with those of `4eb8f01` in bracket
 | A fault in a read-only mapping, on the node where that write waits | 0.8 | 3.0 | 9.5 (1.5) | 9.6 (0.7) |
 
 The last row is no change of contents. It waits because a write holds off its own node's fills from before it asks for the lock. To let them pass, the write would have to back out and start again. That has not been built.
+
+## The tests that changed after this check
+
+Somebody who wrote none of them read these changes. No fix was taken out to see its test fail.
+
+| Test | Verdict |
+|---|---|
+| `a_copy_that_finds_all_its_pages_present_is_kept` | Stricter: `fsync` must succeed. |
+| `cache/size/tests.rs`, `terms.rs`, `rings.rs` | As strict. Each has one more test, and the old ones play the same scenes. |
+| `on_a_paused_and_fenced_node…` | Stricter: two asynchronous reads must say `ENOTCONN` too. |
+| `a_read_that_a_killed_node_had_held_up…` | It makes the same demands. A failpoint now holds the read, since a node without a lease no longer takes one, and a new test demands that. The two do not cover a forced unmount while reads are still queued at the gate. |
+| `strays.rs` | Stricter: three known races must now pass. They are skipped before Linux 6.17, so what remains of that known issue has no test. |
+| `with_a_silent_owner`, in `walking.rs` | As strict. Only the set-up changed, and it still shows that node 0 has answered for the directory throughout. |
+| `with_a_hole_that_cannot_be_finished`, in `punching.rs` | As strict: the same demands, on a volume without features, which is what it had before. Volumes with `retired-blocks` have four new tests, one of which was an expected failure. |
+
+`the_previous_release_is_replaced_one_node_at_a_time…` failed once meanwhile. The rig joins a command's two outputs, and the test took a log line for the start of the JSON. It now skips log lines, as the other tests of recovery do.

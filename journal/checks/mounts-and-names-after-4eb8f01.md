@@ -42,3 +42,10 @@ Linux 7.3, with development builds.
 | Lines in `fstab`, failed mounts, remounts, bind mounts, `df`, `findmnt`, `status`, `top` | Right. A filter by `fuse.allmend` misses the new type, as the changelog says. |
 | Docker's capabilities with `SYS_ADMIN`; no `CAP_MKNOD`; no `/dev/loop-control`; a read-only `/sys` | Each mounts, replaces a dead mount, and says what it lacks. |
 | `examples/render-farm` | All frames were right. |
+
+## A second reading of the restored tests
+
+Somebody who did not write them read the changes of "Restore what changed tests had lost, and record how often getcwd fails". None is weaker.
+
+- `names.rs` and `removing.rs` keep their old scenes and add one each. `privileges.rs`, `rare_calls.rs` and `rights.rs` only add demands, and `moving.rs` an expected failure.
+- Each scenario that moved to `judge_users_on` runs on the same kinds of mount as before. The others gain three kinds in a long run, which this reader did not make either.
