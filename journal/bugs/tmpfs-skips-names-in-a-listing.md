@@ -17,7 +17,8 @@ Some kernels list tmpfs in the order of the dentries, but resume by offset (`off
 If a listing stops before that entry, and it is removed, the listing resumes far down and skips names that nobody has touched. Torture does all this in its hot directories, and needs only a stall between two `getdents`.
 
 To see it, make `a`, `x`, `keep` and `part`, rename `part` to `x`, and make `n`. List as far as `n`, remove `x`, and list the rest.
-Linux 7.3 gives `keep` and `a`. Debian's 6.12.122 gives only `a`, in 3 tries of 3. Linux 6.18 was not at hand.
+Linux 7.3 gives `keep` and `a`. Debian's 6.12.122 gives only `a`, in 3 tries of 3.
+The unchanged rehearsal passed its two runs on that kernel, in a slow emulator. Linux 6.18 was not at hand.
 
 ## Fix
 
