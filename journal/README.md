@@ -110,6 +110,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [mounts and names](checks/mounts-and-names-after-4eb8f01.md): a second reading of the changed tests, and real mounts beside those of `4eb8f01`.
 - [bytes-at-the-kernels-edge](checks/bytes-at-the-kernels-edge.md): a second reader's verdicts on changed tests, and what real mounts then showed.
 - [arrays, fences and sectors](checks/arrays-after-4eb8f01.md): a second reading of the changed tests, and the new commands as an administrator uses them.
+- [runs after 4eb8f01](checks/runs-after-4eb8f01.md): speeds beside that release, the time of the tests, and the seeds that fail.
 - [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
 - [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
@@ -123,6 +124,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 [docs/known-issues.md](../docs/known-issues.md) says what is left of each.
 
+- [Two tests fail on Linux 6.18](bugs/two-tests-fail-on-linux-6-18.md)
 - [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
 - [A disk that was put back to a snapshot under a live node was destroyed](bugs/a-disk-was-put-back-under-a-live-node.md)
