@@ -25,6 +25,7 @@ It took 1,567 s at `4eb8f01`.
 | `c84c7ab` | new, quiet, Linux 6.18 | 486 | **12 tests failed.** Two more runs of the step `tests` failed 11 and 10. |
 | `0faaba7` | shared, Linux 7.3 | 539 | All passed. |
 | `0faaba7`, the step `tests` again | heavily loaded | | **One failed:** a test of upgrades took a log line for JSON. |
+| `4445a83` | a clean clone, Linux 7.3 | | **One failed:** POV-Ray itself, on the local disk, in the render-farm example. |
 
 Each change had passed the tests near it. The twelve were far from the changes that broke them:
 
@@ -36,6 +37,9 @@ Each change had passed the tests near it. The twelve were far from the changes t
 | 2 | Their set-up waited for questions that a walk no longer asks. Mended. |
 | 1 | Probably [tmpfs](../bugs/tmpfs-skips-names-in-a-listing.md). It was never reproduced. |
 | 2 | [Linux 6.18](../bugs/two-tests-fail-on-linux-6-18.md). Open. |
+
+POV-Ray's output was lost, and some thousands of runs beside the tests did not fail. Delays at twelve system calls, and pauses, found one way in which it does: it gives its own thread 3 s to start.
+That is the likely cause, and not a proved one. The example now starts it again after that message alone, and shows any other.
 
 The models end last, at idle priority. `check-paths` alone takes about four minutes.
 
@@ -51,6 +55,10 @@ With `--syscalls`, seeds 108,000,000 to 108,129,999 ran on `0faaba7`, and 70,200
 | 108016483, 108055161, 108199547 | The checker's search runs out of time. | Undecided. |
 
 With `ALLMEND_SIM=stalls,hot,new`, seeds 3001501 and 3001744 failed shortly before `c84c7ab`: zeros beside a truncate, and a false `EPERM`.
+
+## Changes that had a second reader last
+
+The judge's choice of the mount that lost a change, the names of the clients' records, the reading of JSON in the tests of upgrades, and the listing of tmpfs in one call were read and are as strict as before.
 
 ## Not run
 
