@@ -17,6 +17,8 @@ pub struct Config {
     pub timing: Timing,
     /// The versions of the protocol to offer to peers.
     pub protocols: Protocols,
+    /// A successor will take this node's place if it is fenced. That makes a fence cheap, so the node asks for an early one.
+    pub rejoins: bool,
 }
 
 /// The protocol's timeouts. All nodes of a volume should use the same.

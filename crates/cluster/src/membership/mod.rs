@@ -1,5 +1,6 @@
 //! Joining and leaving.
 
+pub(crate) mod doorstep;
 mod drain_mark;
 pub(crate) mod full_table;
 pub(crate) mod join;
