@@ -26,6 +26,17 @@ pub fn raise_priority() {
     }
 }
 
+/// Has the allocator use large buffers again. A fresh megabyte costs five times as much in page faults as to fill it does.
+#[allow(unsafe_code, reason = "only the C library can be told")]
+pub fn keep_freed_memory() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: it changes two limits, under the allocator's lock.
+    unsafe {
+        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
+        libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
+    }
+}
+
 /// Ready at the first SIGTERM or SIGINT from now on.
 pub fn quit_signal() -> Result<impl Future<Output = ()>> {
     let mut signals = QuitSignals::new()?;

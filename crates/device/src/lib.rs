@@ -48,6 +48,11 @@ pub trait Device: Fencing + Trials {
     /// Reads any number of sectors.
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes>;
 
+    /// [`Device::read`], for the contents of files. It may take another session, so a later flush proves nothing of it.
+    async fn read_data(&self, offset: u64, len: usize) -> Result<Bytes> {
+        self.read(offset, len).await
+    }
+
     /// Writes any number of sectors, durably. Until it returns, a crash may keep any subset of them.
     async fn write(&self, offset: u64, data: Bytes) -> Result<()>;
 

@@ -14,6 +14,7 @@ pub mod net;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod task;
+pub mod threads;
 mod time;
 mod turns;
 

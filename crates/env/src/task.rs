@@ -101,16 +101,19 @@ pub async fn yield_now() {
 
 /// Runs `future`, and the tasks that it spawns, on a real runtime on this thread.
 pub fn block_on<F: Future>(future: F) -> F::Output {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_all()
-        .build_local(tokio::runtime::LocalOptions::default())
-        .expect("the event loop needs three file descriptors; raise `ulimit -n`");
+    let runtime = new_runtime().expect("the event loop needs three file descriptors; raise `ulimit -n`");
     #[cfg(feature = "faults")]
     runtime.block_on(async {
         crate::faults::table::watch();
         crate::turns::forbid_long_turns();
     });
     runtime.block_on(future)
+}
+
+pub(crate) fn new_runtime() -> std::io::Result<tokio::runtime::LocalRuntime> {
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build_local(tokio::runtime::LocalOptions::default())
 }
 
 /// Has `cleanup` called when this simulated process ends; a real one leaves that to the kernel.

@@ -15,7 +15,6 @@ use allmend_cluster::Stopped;
 use allmend_env::{now, spawn, timeout, yield_now};
 use allmend_format::SECTOR_BYTES;
 use allmend_fs::Fs;
-use allmend_fuse::protocol::abi::REQUEST_BYTES_MAX;
 use allmend_fuse::{Adapter, TURN, handshake};
 use bytes::Bytes;
 
@@ -39,9 +38,8 @@ pub struct Session {
     adapter: Rc<Adapter>,
     device: Rc<Device>,
     mountpoint: Arc<Mountpoint>,
-    buffer: Vec<u8>,
     /// The requests that were read while mounting.
-    unanswered: Vec<Vec<u8>>,
+    unanswered: Vec<Bytes>,
     watchdog: Option<Watchdog>,
 }
 
@@ -67,12 +65,13 @@ impl Session {
         let (path, settings) = (path.to_owned(), options.clone());
         let (mountpoint, fd) = spawn_blocking(move || Mountpoint::attach(&path, &settings, kind)).await??;
         let device = Rc::new(Device::new(fd, procfs, &mountpoint)?);
-        let mut buffer = vec![0; REQUEST_BYTES_MAX];
-        let first_request = device.receive(&mut buffer).await?.unwrap_or_default();
-        let features = handshake(&*device, first_request, options.oldest_kernel)?;
+        let first_request = device.receive().await?.unwrap_or_default();
+        let features = handshake(&*device, &first_request, options.oldest_kernel)?;
         let mut unanswered = Vec::new();
-        let gate = Gate::put_on(mountpoint.path(), &device, &mut buffer, &mut unanswered).await.inspect_err(|error| {
-            tracing::info!("without fanotify ({error}), `sendfile` can find a file's old end while this node is paused");
+        let gate = Gate::put_on(mountpoint.path(), &device, &mut unanswered).await.inspect_err(|error| {
+            tracing::info!(
+                "without fanotify ({error}), `sendfile` can find a file's old end while this node is paused"
+            );
         });
         let watchdog = Watchdog::start(
             mountpoint.connection(),
@@ -106,7 +105,6 @@ impl Session {
             adapter,
             device,
             mountpoint: Arc::new(mountpoint.ready()),
-            buffer,
             unanswered,
             watchdog: watchdog.ok(),
         })
@@ -120,12 +118,12 @@ impl Session {
 
     /// Answers requests until the file system is unmounted, `quit` is ready, or the node stops.
     pub async fn serve(self, quit: impl Future<Output = ()>) -> Ending {
-        let Self { adapter, device, mountpoint, buffer, unanswered, watchdog } = self;
+        let Self { adapter, device, mountpoint, unanswered, watchdog } = self;
         // Unless the node leaves, its dead mount stays in place, so that jobs get errors. If it were removed, they
         // would go on writing into the directory beneath.
         let mountpoint = ManuallyDrop::new(mountpoint);
-        unanswered.iter().for_each(|request| adapter.accept(request));
-        let mut requests = spawn(answer_requests(adapter.clone(), device.clone(), buffer));
+        unanswered.into_iter().for_each(|request| adapter.accept(request));
+        let mut requests = spawn(answer_requests(adapter.clone(), device.clone()));
         // It runs on while the node leaves, since a drop of pages must not be cut short.
         let saver = adapter.clone();
         let saver = spawn(async move { saver.keep_saving_stores().await });
@@ -209,11 +207,11 @@ async fn let_reads_through(watchdog: Option<&Watchdog>, device: &Device, fs: &Fs
 }
 
 /// Reads requests and starts to answer each, until the file system is unmounted.
-async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>, mut buffer: Vec<u8>) {
+async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
     let (mut turn_end, mut polling) = (now() + TURN, Polling::new());
     loop {
         let request = {
-            let mut next = pin!(device.receive(&mut buffer));
+            let mut next = pin!(device.receive());
             match futures::poll!(&mut next) {
                 std::task::Poll::Ready(request) => request,
                 std::task::Poll::Pending => {
@@ -237,7 +235,7 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>, mut buffer: V
         };
         let Some(request) = request.expect("a mounted device can be read") else { break };
         adapter.accept(request);
-        adapter.catch_up(|| device.try_receive(&mut buffer).map(Bytes::copy_from_slice)).await;
+        adapter.catch_up(|| device.try_receive()).await;
         if now() > turn_end {
             yield_now().await;
             turn_end = now() + TURN;

@@ -119,6 +119,15 @@ impl RemappedDisk {
         Ok(try_join_all(reads).await?.concat().into())
     }
 
+    /// See [`Disk::read_data`].
+    pub async fn read_data(&self, offset: u64, len: usize) -> Result<Bytes> {
+        let _unanswered = self.shared.unanswered.clone();
+        match self.locate(offset, len).await? {
+            None => self.disk.read_data(offset, len).await,
+            Some(_) => Box::pin(self.read(offset, len)).await,
+        }
+    }
+
     /// See [`Disk::write`]. It fails for a bad sector only if no spare can be had.
     pub async fn write(&self, offset: u64, mut data: Bytes) -> Result<()> {
         let _unanswered = self.shared.unanswered.clone();

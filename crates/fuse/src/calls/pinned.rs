@@ -36,6 +36,8 @@ const REPEAT_HOLD: Duration = Duration::from_millis(50);
 /// Which reads may have pinned pages that are no longer dirty.
 #[derive(Default)]
 pub struct Pins {
+    /// The mapped files that have had a fill. No other can hold a read's buffer.
+    filled: RefCell<Vec<Weak<File>>>,
     /// The mapped files that have had a write-back.
     files: RefCell<Vec<Weak<File>>>,
     /// The threads that have been answered since the last of those, so that their next buffer is pinned after it.
@@ -45,6 +47,21 @@ pub struct Pins {
 }
 
 impl Pins {
+    /// Must come before a program can map the pages of `file` for writing.
+    pub fn may_be_mapped(&self, file: &Rc<File>) {
+        let mut filled = self.filled.borrow_mut();
+        if !filled.iter().any(|it| it.as_ptr() == Rc::as_ptr(file)) {
+            filled.retain(is_mapped);
+            filled.push(Rc::downgrade(file));
+        }
+    }
+
+    /// Whether the buffer of any read that has arrived could be a shared mapping of one of our files.
+    pub fn may_be_any(&self) -> bool {
+        self.filled.borrow_mut().retain(is_mapped);
+        !self.filled.borrow().is_empty() || self.any_is_mapped()
+    }
+
     pub fn written_back(&self, file: &Rc<File>) {
         self.safe_threads.borrow_mut().clear();
         if !self.any_is_mapped() || !self.files.borrow().iter().any(|it| it.as_ptr() == Rc::as_ptr(file)) {

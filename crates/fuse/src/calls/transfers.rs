@@ -45,6 +45,9 @@ impl Adapter {
             let _changing = Box::pin(self.changing(&inode.file, Some(bytes))).await?;
             data = Box::pin(read()).await?;
         }
+        if !self.pins.may_be_any() {
+            return Ok(Reply::Pieces(vec![data]));
+        }
         if !self.interrupts.is_abandoned(request) {
             self.keep_if_pinned(inode, offset, &data, request.header.thread).await?;
         }
@@ -109,6 +112,9 @@ impl Adapter {
                 failpoint("fuse.fill.after_size").await;
             } else if !is_spoilt {
                 fill.finish();
+                if file.is_mapped() {
+                    self.pins.may_be_mapped(file);
+                }
                 return Ok(Reply::Data(data));
             } else if is_read_ahead {
                 return Err(Errno::AGAIN);

@@ -15,6 +15,8 @@ pub enum Reply {
     Empty,
     /// A short structure and its length, which spares an allocation.
     Small([u8; 24], usize),
+    /// The bytes of a direct read whose buffer is no mapping of ours. They may reach the kernel after later replies.
+    Pieces(Vec<Bytes>),
     /// Any other bytes.
     Data(Bytes),
     /// Attributes, and how long the kernel may cache them.
@@ -80,10 +82,10 @@ impl Reply {
         Self::Small(bytes, size_of::<T>())
     }
 
-    /// What comes before the timeouts, the timeouts, and the two parts that follow them.
+    /// What comes before the timeouts, the timeouts, and the two parts that follow them. It leaves out [`Self::Pieces`].
     pub fn parts(&self) -> (&[u8], &[Timeout], [&[u8]; 2]) {
         match self {
-            Self::Empty => (&[], &[], [&[], &[]]),
+            Self::Empty | Self::Pieces(_) => (&[], &[], [&[], &[]]),
             Self::Small(bytes, len) => (&bytes[..*len], &[], [&[], &[]]),
             Self::Data(data) => (data, &[], [&[], &[]]),
             Self::Attributes(attributes, timeout) => (&[], timeout, [attributes.as_bytes(), &[]]),
@@ -99,7 +101,10 @@ impl Reply {
     pub fn to_bytes(unique: u64, reply: &Result<Self, Errno>) -> Vec<u8> {
         let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Self::Empty).parts();
         let (words, count) = Timeout::encode(timeouts, now());
-        let body = [head, words[..count].as_bytes(), first, second].concat();
+        let body = match reply {
+            Ok(Self::Pieces(pieces)) => pieces.concat(),
+            _ => [head, words[..count].as_bytes(), first, second].concat(),
+        };
         let error = reply.as_ref().err().map_or(0, |errno| -errno.raw_os_error());
         [OutHeader::before(body.len(), error, unique).as_bytes(), &body].concat()
     }

@@ -15,8 +15,14 @@ pub struct Request {
 
 impl Request {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
-        let (header, arguments) = InHeader::read_from_prefix(bytes).ok()?;
-        let mut request = Self { header, arguments: Bytes::copy_from_slice(arguments) };
+        Self::from_bytes(Bytes::copy_from_slice(bytes))
+    }
+
+    /// The same without a copy.
+    pub fn from_bytes(mut arguments: Bytes) -> Option<Self> {
+        let (header, _) = InHeader::read_from_prefix(&arguments).ok()?;
+        arguments.advance(size_of::<InHeader>());
+        let mut request = Self { header, arguments };
         // Newer kernels name whichever thread has sent the page off. It may be in the middle of a call of its own.
         if request.is_write_back() {
             request.header.thread = 0;

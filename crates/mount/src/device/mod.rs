@@ -8,6 +8,8 @@ pub mod board;
 pub mod notifier;
 pub mod own_calls;
 pub mod probe;
+mod requests;
+mod senders;
 pub mod timeouts;
 pub mod walker;
 
@@ -29,8 +31,6 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
-use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::callers::priority::{LOAN, Loan};
@@ -39,6 +39,8 @@ use crate::callers::{purposes, syscall, writers};
 use crate::device::board::{Board, List};
 use crate::device::notifier::Notifier;
 use crate::device::own_calls::OwnCalls;
+use crate::device::requests::Requests;
+use crate::device::senders::Senders;
 use crate::device::timeouts::Timeouts;
 use crate::mountpoint::{Connection, Mountpoint};
 use crate::threads::spawn_blocking;
@@ -48,7 +50,9 @@ const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// An open `/dev/fuse`.
 pub struct Device {
-    fd: AsyncFd<Arc<OwnedFd>>,
+    fd: Arc<OwnedFd>,
+    requests: Requests,
+    senders: Senders,
     timeouts: Timeouts,
     notifier: Notifier,
     procfs: Procfs,
@@ -65,11 +69,11 @@ impl Device {
         rustix::io::ioctl_fionbio(&fd, true)?;
         let fd = Arc::new(fd);
         let notifier = Notifier::new(fd.clone());
-        // SAFETY: an `Arc<OwnedFd>` keeps one and the same descriptor open for as long as it lives.
-        let fd = unsafe { AsyncFd::register_with_interest(fd, Interest::READABLE | Interest::ERROR) }?;
         let connection = mountpoint.connection();
         let own_calls = OwnCalls::new(mountpoint.path(), connection);
         Ok(Self {
+            requests: Requests::new(fd.clone())?,
+            senders: Senders::default(),
             fd,
             timeouts: Timeouts::new()?,
             notifier,
@@ -91,50 +95,44 @@ impl Device {
     }
 
     /// The next request, or `None` once the file system is unmounted.
-    pub async fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<Option<&'a [u8]>> {
-        Ok(receive(&self.fd, buffer).await?.map(|request| self.noted(request)))
-    }
-
-    fn noted<'a>(&self, request: &'a [u8]) -> &'a [u8] {
-        _ = abi::InHeader::read_from_prefix(request)
-            .map(|(header, _)| self.board.note_request(header.unique));
-        request
+    pub async fn receive(&self) -> io::Result<Option<Bytes>> {
+        Ok(self.requests.receive().await?.inspect(|request| self.note(request)))
     }
 
     /// The same, but `None` also if no request is waiting.
-    pub fn try_receive<'a>(&self, buffer: &'a mut [u8]) -> Option<&'a [u8]> {
-        loop {
-            match rustix::io::read(self.fd.get_ref(), &mut *buffer) {
-                Err(Errno::INTR | Errno::NOENT) => {}
-                Err(Errno::AGAIN | Errno::NODEV | Errno::CONNABORTED) => return None,
-                len => return Some(self.noted(&buffer[..len.expect("a mounted device can be read")])),
-            }
+    pub fn try_receive(&self) -> Option<Bytes> {
+        self.requests.try_receive().inspect(|request| self.note(request))
+    }
+
+    fn note(&self, request: &[u8]) {
+        if let Ok((header, _)) = abi::InHeader::read_from_prefix(request) {
+            self.board.note_request(header.unique);
+            self.senders.note_request(header.thread);
         }
     }
 }
 
 impl AsFd for Device {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.fd.get_ref().as_fd()
+        self.fd.as_fd()
     }
 }
 
 impl Kernel for Device {
     fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
+        if let Ok(Reply::Pieces(pieces)) = reply {
+            return self.senders.send(&self.fd, unique, pieces);
+        }
         let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Reply::Empty).parts();
         let mut parts = [part(&[]), part(head), self.timeouts.publish(timeouts), part(first), part(second)];
         let error = reply.as_ref().err().map_or(0, |errno| -errno.raw_os_error());
         let header = OutHeader::before(parts.iter().map(|part| part.iov_len).sum(), error, unique);
         parts[0] = part(header.as_bytes());
-        match write(self.fd.get_ref(), &parts) {
-            // The connection has been aborted, which `receive` is about to report.
-            Ok(()) | Err(Errno::NOENT) => {}
-            Err(errno) => tracing::warn!("the kernel refused a reply: {errno}"),
-        }
+        write_reply(&self.fd, &parts);
     }
 
     fn expire_attributes(&self, inode: NodeId) -> bool {
-        expire_attributes(self.fd.get_ref().as_fd(), inode)
+        expire_attributes(self.fd.as_fd(), inode)
     }
 
     fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool> {
@@ -146,7 +144,7 @@ impl Kernel for Device {
     }
 
     fn has_request(&self) -> bool {
-        events(self.fd.get_ref()) == PollFlags::IN
+        events(&self.fd) == PollFlags::IN
     }
 
     fn keep_callers(&self, until: allmend_env::Instant) -> bool {
@@ -155,7 +153,7 @@ impl Kernel for Device {
     }
 
     fn is_cut_off(&self) -> bool {
-        events(self.fd.get_ref()).contains(PollFlags::ERR)
+        events(&self.fd).contains(PollFlags::ERR)
     }
 
     fn serves(&self, thread: u32, uid: u32) -> bool {
@@ -347,19 +345,11 @@ impl Kernel for Device {
     }
 }
 
-async fn receive<'a>(
-    fd: &AsyncFd<impl AsRawFd + AsFd>,
-    buffer: &'a mut [u8],
-) -> io::Result<Option<&'a [u8]>> {
-    loop {
-        let mut ready = fd.ready(Interest::READABLE | Interest::ERROR).await?;
-        match rustix::io::read(fd.get_ref(), &mut *buffer) {
-            Ok(len) => return Ok(Some(&buffer[..len])),
-            Err(Errno::AGAIN) => ready.clear_ready(),
-            Err(Errno::INTR | Errno::NOENT) => {}
-            Err(Errno::NODEV | Errno::CONNABORTED) => return Ok(None),
-            Err(errno) => return Err(errno.into()),
-        }
+fn write_reply(fd: &OwnedFd, parts: &[libc::iovec]) {
+    match write(fd, parts) {
+        // The connection has been aborted, which `receive` is about to report.
+        Ok(()) | Err(Errno::NOENT) => {}
+        Err(errno) => tracing::warn!("the kernel refused a reply: {errno}"),
     }
 }
 

@@ -173,7 +173,7 @@ async fn serve(device: Device, adapter: Rc<Adapter>) {
         if one_in(4) {
             env::yield_now().await;
         }
-        device.try_read().inspect(|request| adapter.accept(request));
+        device.try_read().into_iter().for_each(|request| adapter.accept(request.into()));
         adapter.catch_up(|| device.try_read().map(Into::into)).await;
     }
     std::future::pending().await
