@@ -44,6 +44,10 @@ pub struct Args {
     /// What logs and `allmend status` call this node. It goes back to its old slot if it can. [default: the host's name]
     #[arg(long)]
     name: Option<String>,
+    /// The rack that this machine stands in. The three copies of each lock's state are then kept in different
+    /// racks, so the loss of one rack holds up no file that its nodes never touched.
+    #[arg(long, value_name = "NAME", value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    rack: Option<String>,
     /// Where other nodes reach this one. [default: a free port on the address that reaches the disk]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
@@ -313,6 +317,7 @@ impl Args {
         config.cluster.name = self.name.clone().unwrap_or_else(host);
         config.cluster.protocols = self.protocols;
         config.cluster.listen = self.listen;
+        config.cluster.rack.clone_from(&self.rack);
         config.unmapping.bytes_per_second = self.unmap_rate;
         let timing = &mut config.cluster.timing;
         timing.beat = self.heartbeat_interval.unwrap_or(timing.beat);

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use allmend_format::Protocols;
+use allmend_format::{Feature, Features, Protocols, Traits};
 
 /// How to join.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +19,23 @@ pub struct Config {
     pub protocols: Protocols,
     /// A successor will take this node's place if it is fenced. That makes a fence cheap, so the node asks for an early one.
     pub rejoins: bool,
+    /// The name that it shares with the nodes that may lose their power or their network together with it.
+    pub rack: Option<String>,
+}
+
+impl Config {
+    /// What the view is to say of this node, on a volume with these `features`.
+    pub(crate) fn traits(&self, features: Features) -> Traits {
+        if features.is_active(Feature::Racks) {
+            return Traits::new(self.rack.as_deref(), self.rejoins);
+        }
+        if self.rack.is_some() {
+            tracing::warn!(
+                "this node's rack counts for nothing; run `allmend features enable URL racks`, and mount it again"
+            );
+        }
+        Traits::default()
+    }
 }
 
 /// The protocol's timeouts. All nodes of a volume should use the same.

@@ -37,6 +37,8 @@ pub enum Feature {
     SectorBypass,
     /// A ledger lists blocks that the disk will not write, which no file or pool may have again.
     RetiredBlocks,
+    /// The view states each member's [`Traits`](crate::Traits), and a partition's keepers may change within one view.
+    Racks,
 }
 
 /// What there is to know of a [`Feature`].
@@ -54,7 +56,8 @@ pub struct About {
 
 impl Feature {
     /// Those that this program knows.
-    pub const ALL: &[Self] = &[Self::StatedLeases, Self::DrainMarks, Self::SectorBypass, Self::RetiredBlocks];
+    pub const ALL: &[Self] =
+        &[Self::StatedLeases, Self::DrainMarks, Self::SectorBypass, Self::RetiredBlocks, Self::Racks];
 
     /// Its name, its gain and its numbers.
     pub const fn about(self) -> About {
@@ -80,6 +83,9 @@ impl Feature {
                 9,
                 "a sector that goes bad at the edge of a hole does not stop its file",
             ),
+            Self::Racks => {
+                ("racks", 13, 10, "a node or a rack that falls silent holds up no file that it never touched")
+            }
         };
         About { name, gain, protocol, bit }
     }

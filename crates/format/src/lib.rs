@@ -26,6 +26,7 @@ mod seal;
 mod sector;
 pub mod slot;
 mod superblock;
+mod traits;
 pub mod view;
 
 pub use block::{Block, BlockKind, Damage};
@@ -37,6 +38,7 @@ pub use protocol::Protocols;
 pub use seal::{SEAL_BYTES, Seal, SealKey};
 pub use sector::{InSector, Sector};
 pub use superblock::{Superblock, SuperblockError};
+pub use traits::{Rack, Traits};
 
 /// The unit of allocation, and the size of every metadata block.
 pub const BLOCK_BYTES: usize = 4096;

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{InSector, NodeId, Protocols, SLOTS_MAX, Slot};
+use crate::{InSector, NodeId, Protocols, SLOTS_MAX, Slot, Traits};
 
 /// The longest name that a node can have.
 pub const NAME_BYTES_MAX: usize = 64;
@@ -69,6 +69,8 @@ pub struct Control {
     pub last_recovery: Option<Recovery>,
     /// Whether the tenant is waiting for the writes of a lost path. It comes last, where a sector without it has zeros.
     pub drains: Drains,
+    /// What the view is to say of the tenant, whoever admits it.
+    pub traits: Traits,
 }
 
 /// Counts a tenant's marks: it is odd while that is draining a lost path, and even otherwise. Zero says nothing, and is
@@ -306,6 +308,7 @@ mod tests {
             }),
             recoveries: u32::MAX,
             drains: Drains(u32::MAX),
+            traits: Traits::new(Some("z"), true),
             last_recovery: Some(Recovery {
                 generation: u32::MAX,
                 dead: name.clone(),

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bypass::{BYPASSES_MAX, Bypass};
 use crate::slot::{Control, ReservationKey};
-use crate::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock};
+use crate::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, Traits};
 
 /// The most changes that the head holds.
 pub const CHANGES_MAX: usize = 48;
@@ -30,14 +30,47 @@ const LOBBY_SECTORS: u64 = 224;
 
 /// What the view says of a slot.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(into = "(u32, u16)", try_from = "(u32, u16)")]
 pub struct Entry {
     /// Every incarnation of an earlier generation is gone.
     pub generation: u32,
     /// How the incarnation of this generation stands.
     pub state: State,
+    /// What it has said of itself.
+    pub traits: Traits,
+}
+
+/// On the disk the traits lie above the three bits of the state. So an entry that has none has the bytes that it had
+/// before there were any.
+impl From<Entry> for (u32, u16) {
+    fn from(entry: Entry) -> Self {
+        (entry.generation, entry.traits.bits() << 3 | entry.state as u16)
+    }
+}
+
+impl TryFrom<(u32, u16)> for Entry {
+    type Error = &'static str;
+
+    fn try_from((generation, bits): (u32, u16)) -> Result<Self, Self::Error> {
+        use State::*;
+        let states = [Absent, Active, Leaving, Suspect, Evicted, Expired, Void];
+        let state = *states.get(usize::from(bits & 7)).ok_or("no such state")?;
+        let entry = Self::new(generation, state, Traits::try_from(bits >> 3)?);
+        if entry.traits.bits() == bits >> 3 { Ok(entry) } else { Err("too long") }
+    }
 }
 
 impl Entry {
+    /// An entry takes six bytes at most. A generation that needs five of them leaves no room for traits.
+    pub fn new(generation: u32, state: State, traits: Traits) -> Self {
+        Self { generation, state, traits: if generation < 1 << 28 { traits } else { Traits::default() } }
+    }
+
+    /// That of a slot whose earlier incarnations are gone.
+    pub fn absent(generation: u32) -> Self {
+        Self { generation, ..Self::default() }
+    }
+
     /// Whether `control`, which was read later than this entry, disagrees with it.
     ///
     /// The view follows the control sector: it lists a node only once that has claimed the slot, and drops
@@ -248,10 +281,9 @@ impl Roster {
 
     /// Makes `node` a member, unless it has been one or somebody has the volume to itself. This also drops an
     /// earlier incarnation, which is over since `node` found the slot free.
-    pub fn admit(&mut self, node: NodeId) {
+    pub fn admit(&mut self, node: NodeId, traits: Traits) {
         if self.head.exclusive.is_none() && self.state(node) == Some(State::Absent) {
-            self.entries[usize::from(node.slot.0)] =
-                Entry { generation: node.generation, state: State::Active };
+            self.entries[usize::from(node.slot.0)] = Entry::new(node.generation, State::Active, traits);
         }
     }
 
@@ -264,7 +296,7 @@ impl Roster {
     pub fn remove(&mut self, node: NodeId) {
         if self.state(node).is_some() {
             let generation = node.generation.saturating_add(1);
-            self.entries[usize::from(node.slot.0)] = Entry { generation, state: State::Absent };
+            self.entries[usize::from(node.slot.0)] = Entry::absent(generation);
         }
     }
 
@@ -300,7 +332,7 @@ mod tests {
     #[test]
     fn the_largest_view_fits_and_stays_clear_of_the_lobby() {
         let (superblock, key) = (superblock(), ReservationKey(u64::MAX));
-        let entry = Entry { generation: u32::MAX, state: State::Expired };
+        let entry = Entry::new(u32::MAX, State::Expired, Traits::new(Some("z"), true));
         let number = u64::MAX - 1;
         let node = NodeId { slot: Slot(SLOTS_MAX - 1), generation: u32::MAX };
         let recoverer = Some(Writer { key, node: Some(node) });
@@ -323,6 +355,14 @@ mod tests {
         assert!(Roster::sectors(&superblock) as u64 <= LOBBY_START);
         let (_, last) = lobby_sector(&superblock, ReservationKey(LOBBY_SECTORS - 1));
         assert_eq!(last + SECTOR_BYTES as u64, superblock.view_area().end);
+    }
+
+    #[test]
+    fn an_entry_takes_six_bytes_at_most_and_the_same_as_ever_without_traits() {
+        let bytes = |entry: &Entry| postcard::to_slice(entry, &mut [0; 6]).unwrap().to_vec();
+        let largest = Entry::new((1 << 28) - 1, State::Void, Traits::try_from(2047).unwrap());
+        assert_eq!(postcard::from_bytes(&bytes(&largest)), Ok(largest));
+        assert_eq!(bytes(&Entry::new(9, State::Void, Traits::default())), [9, 6]);
     }
 
     #[test]

@@ -74,8 +74,11 @@ pub fn messages(mut bytes: &[u8]) {
 }
 
 pub(crate) fn adopt(state: &mut State, standings: [Standing; 4]) {
-    let members =
-        NODES.into_iter().zip(standings).map(|(node, standing)| Member { node, standing }).collect();
+    let members = NODES
+        .into_iter()
+        .zip(standings)
+        .map(|(node, standing)| Member { node, standing, traits: Default::default() })
+        .collect();
     state.adopt(&View { number: state.post.placement.view_number + 1, members, lingering: Vec::new() });
 }
 

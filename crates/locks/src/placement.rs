@@ -176,6 +176,7 @@ mod tests {
         let member = |(slot, active)| Member {
             node: NodeId { slot: Slot(slot), generation: 1 },
             standing: if active { Standing::Active } else { Standing::Suspect },
+            traits: Default::default(),
         };
         View { number: 1, members: (0..).zip(active).map(member).collect(), lingering: Vec::new() }
     }

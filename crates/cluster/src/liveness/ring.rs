@@ -75,8 +75,8 @@ mod tests {
     fn a_dead_rack_is_shared_out_one_suspect_to_a_guardian() {
         let superblock = Superblock::plan(1 << 40, Plan::default(), || 1).unwrap();
         let mut roster = Roster::empty(&superblock, ReservationKey(1));
-        roster.entries.fill(Entry { generation: 1, state: State::Active });
-        roster.entries[64..96].fill(Entry { generation: 1, state: State::Suspect });
+        roster.entries.fill(Entry::new(1, State::Active, Default::default()));
+        roster.entries[64..96].fill(Entry::new(1, State::Suspect, Default::default()));
         let rings: Vec<_> = roster.members().map(|(node, _)| (node, Ring::new(&roster, node))).collect();
 
         let mut wards: Vec<_> =

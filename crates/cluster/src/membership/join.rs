@@ -12,7 +12,7 @@ use std::rc::Rc;
 use allmend_env::{failpoint, random, reached, sleep};
 use allmend_format::slot::{Control, Fencers, Tenant, Writer};
 use allmend_format::view::State;
-use allmend_format::{NodeId, Protocols, Slot};
+use allmend_format::{NodeId, Protocols, Slot, Traits};
 use futures::future::join_all;
 
 use crate::detection::unwatched::find_dead;
@@ -29,6 +29,7 @@ pub(crate) async fn take_slot(
     me: &Rc<Registrant>,
     address: SocketAddr,
     protocols: Protocols,
+    traits: Traits,
     replay: &Replay,
 ) -> Result<NodeId> {
     clear_if_abandoned(me).await?;
@@ -41,7 +42,7 @@ pub(crate) async fn take_slot(
     if head.exclusive.is_none() {
         me.disk.anchor_reservation(head.sentinel.0).await?;
     }
-    Claim { me, address, protocols, replay, unwritable: RefCell::default() }.find_slot().await
+    Claim { me, address, protocols, traits, replay, unwritable: RefCell::default() }.find_slot().await
 }
 
 /// Fails if a live node has no version of the protocol in common with this one. Once in the view, the two
@@ -64,11 +65,11 @@ pub(crate) async fn check_protocols(
 }
 
 /// Takes a registrant that has just become `node` into the view.
-pub(crate) async fn enter_view(me: &Registrant, node: NodeId) -> Result<()> {
+pub(crate) async fn enter_view(me: &Registrant, node: NodeId, traits: Traits) -> Result<()> {
     failpoint("cluster.join.before_view").await;
     while me.views.roster().state(node) == Some(State::Absent) {
         clear_if_abandoned(me).await?;
-        me.record_in_view(|roster| roster.admit(node)).await?;
+        me.record_in_view(|roster| roster.admit(node, traits)).await?;
     }
     me.forget_bypasses(node).await?;
     me.renew_lease();
@@ -110,6 +111,7 @@ struct Claim<'a> {
     me: &'a Rc<Registrant>,
     address: SocketAddr,
     protocols: Protocols,
+    traits: Traits,
     replay: &'a Replay,
     /// The slots whose control or heartbeat sectors could not be written, and the disk's errors.
     unwritable: RefCell<BTreeMap<Slot, Error>>,
@@ -264,6 +266,7 @@ impl Claim<'_> {
             if control.tenant.is_none() {
                 control.name.clone_from(&me.name);
                 control.drains = me.first_drain_mark();
+                control.traits = self.traits;
                 control.tenant = Some(Tenant {
                     key: me.key,
                     address,

@@ -68,11 +68,11 @@ fn follow(roster: &mut Roster, slot: Slot, control: &Control, may_admit: bool) {
     let node = control.node_in(slot);
     let entry = &mut roster.entries[usize::from(slot.0)];
     if entry.generation < node.generation && entry.state != State::Absent {
-        *entry = Entry { generation: node.generation, state: State::Absent };
+        *entry = Entry::absent(node.generation);
     }
     match &control.tenant {
         Some(tenant) if tenant.fenced => roster.distrust(node),
-        Some(_) if may_admit => roster.admit(node),
+        Some(_) if may_admit => roster.admit(node, control.traits),
         _ => {}
     }
 }

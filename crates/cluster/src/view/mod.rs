@@ -6,8 +6,8 @@
 
 pub(crate) mod store;
 
-use allmend_format::NodeId;
 use allmend_format::view::{Roster, State};
+use allmend_format::{NodeId, Traits};
 use serde::Serialize;
 
 /// The members at one point in the agreed sequence.
@@ -29,6 +29,9 @@ pub struct Member {
     pub node: NodeId,
     /// What can be expected of it.
     pub standing: Standing,
+    /// What it has said of itself.
+    #[serde(skip)]
+    pub traits: Traits,
 }
 
 /// What can be expected of a member.
@@ -71,7 +74,7 @@ impl View {
 
 impl From<&Roster> for View {
     fn from(roster: &Roster) -> Self {
-        let member = |(node, state)| {
+        let member = |(node, state): (NodeId, State)| {
             let standing = match state {
                 State::Absent => return None,
                 State::Active => Standing::Active,
@@ -80,7 +83,7 @@ impl From<&Roster> for View {
                 State::Void => Standing::Void,
                 State::Expired => Standing::Expired,
             };
-            Some(Member { node, standing })
+            Some(Member { node, standing, traits: roster.entries[usize::from(node.slot.0)].traits })
         };
         let members = roster.members().filter_map(member).collect();
         Self { number: roster.head.number, members, lingering: roster.head.lingering.clone() }

@@ -175,8 +175,10 @@ impl Farm {
     pub async fn settle(&self) -> Duration {
         let agree = || {
             let nodes: Vec<_> = self.members().into_iter().map(|index| self.node(index)).collect();
-            let mut all: Vec<_> =
-                nodes.iter().map(|it| Member { node: it.me(), standing: Standing::Active }).collect();
+            let mut all: Vec<_> = nodes
+                .iter()
+                .map(|it| Member { node: it.me(), standing: Standing::Active, traits: Default::default() })
+                .collect();
             all.sort_by_key(|member| member.node);
             nodes.iter().all(|node| node.view().members == all)
         };
