@@ -313,6 +313,38 @@ fn expect_long_reads_kept(between_reads: impl Fn(&Farm)) {
     farm.finish();
 }
 
+/// Linux 6.18 asks for the rest of a short read at the offset where that began.
+#[test]
+fn reads_across_the_end_of_a_file_get_its_bytes_once() {
+    let farm = Farm::new(1);
+    for (length, room, open_flags) in [
+        (100, PAGE, 0),
+        (100, 200, libc::O_NONBLOCK),
+        (1 << 20, 3 << 20, 0),
+        (600 * PAGE + 7, 4 << 20, libc::O_DIRECT),
+    ] {
+        let (bytes, ring) = (contents(1, length), Ring::new(0));
+        fs::write(farm.path(0, "source"), &bytes).unwrap();
+        let source =
+            File::options().read(true).custom_flags(open_flags).open(farm.path(0, "source")).unwrap();
+        // Submitted together, so that each is begun before any is continued.
+        let mut reads =
+            [(0, room), (0, room), (0, 50), (length, room), (30, room)].map(|(at, room)| (at, vec![0; room]));
+        let tags = reads.each_mut().map(|(at, buffer)| {
+            ring.push(Entry {
+                offset: *at as u64,
+                ..transfer(READ, &source, buffer.as_mut_ptr(), buffer.len())
+            })
+        });
+        for (count, (at, buffer)) in tags.map(|tag| ring.result(tag)).into_iter().zip(&reads) {
+            let expected = &bytes[*at..length.min(at + buffer.len())];
+            assert_eq!(count, expected.len() as i32, "{} bytes at {at} of {length}", buffer.len());
+            assert!(buffer.starts_with(expected));
+        }
+    }
+    farm.finish();
+}
+
 /// Every try of this read finds that pages have gone, though they are none of its buffer's.
 #[test]
 fn a_read_into_ordinary_memory_succeeds_however_often_a_mapping_loses_its_pages() {

@@ -43,6 +43,8 @@ pub struct Features {
     pub maps_direct_files: bool,
     /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
     pub drops_after_write_back: bool,
+    /// Whether `io_uring` may continue a short read at the offset where that began. See `calls/rereads.rs`.
+    pub rereads_from_start: bool,
     /// After how many pages of its buffer a write is cut, if that can happen to one of up to 1 MiB (`fuse_get_user_pages`).
     pub cuts_writes_at_pages: Option<u16>,
 }
@@ -59,6 +61,7 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
     Ok(Features {
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
         drops_after_write_back: minor >= 44,
+        rereads_from_start: (40..46).contains(&minor),
         cuts_writes_at_pages: (pages < enough).then_some(pages),
     })
 }

@@ -103,6 +103,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Whether `thread` is waiting in a try of a ring's operation that the kernel had queued, and not in its submission.
+    fn is_in_queued_try(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Whether the program of `thread` has itself asked for the truncate to `size` that it is waiting for. `None` if that
     /// cannot be told.
     fn asks_to_truncate(&self, _thread: u32, _size: u64) -> LocalBoxFuture<'static, Option<bool>> {

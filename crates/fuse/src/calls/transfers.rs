@@ -25,13 +25,30 @@ const READ_AHEAD_EFFORT_MAX: Duration = Duration::from_millis(500);
 
 impl Adapter {
     pub(super) async fn read(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
-        let TransferIn { handle, offset, size, flags, .. } = request.take()?;
+        let asked @ TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
         let (open, bytes) = (self.handle(handle)?, offset..offset + u64::from(size));
         failpoint("fuse.read.begin").await;
         if flags & abi::TRANSFER_LOCK_OWNER == 0 {
             return self.fill(inode, &open, bytes, request).await;
         }
+        let read = async |offset, size| self.read_direct(inode, &open, offset, size, request).await;
+        if self.cache.features.rereads_from_start && open.rereads.concern(file_flags) {
+            return Box::pin(self.read_for_ring(&open.rereads, request.header.thread, asked, read)).await;
+        }
+        read(offset, size).await
+    }
+
+    /// Reads past the page cache.
+    async fn read_direct(
+        &self,
+        inode: &Inode,
+        open: &OpenFile,
+        offset: u64,
+        size: u32,
+        request: &Request,
+    ) -> Answer {
         failpoint("fuse.read.direct").await;
+        let bytes = offset..offset + u64::from(size);
         let changes = inode.file.changes_beside_stores.get();
         // `fuse_direct_io` has written back only the pages of its own inode, and a store and a write may have come since.
         if inode.file.is_mapped() && (changes > 0 || inode.file.has_aliases()) {

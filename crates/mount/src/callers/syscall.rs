@@ -28,6 +28,9 @@ const GATHER_MAX: Duration = Duration::from_secs(5);
 /// From Linux 6.13.
 const SYS_GETXATTRAT: libc::c_long = 464;
 
+const READS: [libc::c_long; 5] =
+    [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
+
 /// `UIO_MAXIOV`.
 const SEGMENTS_MAX: u64 = 1024;
 
@@ -48,7 +51,16 @@ pub(crate) fn registers(thread: u32) -> Option<Call> {
     if is_working_for_a_ring { Some((libc::SYS_io_uring_enter, [0; 6])) } else { call }
 }
 
-/// The same for a thread that is waiting for our reply. It must go to sleep, however long it is kept from a processor, so
+/// See [`Kernel::is_in_queued_try`](allmend_fuse::Kernel::is_in_queued_try). Without its stack, only a plain read is ruled out.
+pub fn is_in_queued_try(thread: u32) -> bool {
+    let call = registers_of_waiter(thread);
+    match stack(thread) {
+        Some(it) => it.contains("io_issue_sqe") && !it.contains("io_submit_sqes") && !it.contains("io_wq_"),
+        None => call.is_none_or(|call| !READS.contains(&call.0) && call.0 != libc::SYS_io_submit),
+    }
+}
+
+/// [`registers`], for a thread that is waiting for our reply. It must go to sleep, however long it is kept from a processor, so
 /// this never gives up.
 pub(crate) fn registers_of_waiter(thread: u32) -> Option<Call> {
     while call_line(thread).is_none() {}
@@ -172,8 +184,7 @@ pub fn buffer_of(
     }
     let (call, memory, mut descriptors) =
         (registers_of_waiter(thread), Memory::of(thread), Descriptors::of(thread));
-    let reads = [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
-    let Some((number, [fd, address, count, offset, ..])) = call.filter(|call| reads.contains(&call.0)) else {
+    let Some((number, [fd, address, count, offset, ..])) = call.filter(|call| READS.contains(&call.0)) else {
         let Submissions { all, ended, has_hidden } = match call.map(|call| call.0) {
             Some(FOREIGN) => return Buffer::PerhapsMapped,
             Some(libc::SYS_io_uring_enter) if may_repeat => return Buffer::Repeatable,

@@ -202,6 +202,10 @@ impl Kernel for Device {
         allmend_env::timeout(LOOK_MAX, look).map(|it| !matches!(it, Ok(Ok(false)))).boxed_local()
     }
 
+    fn is_in_queued_try(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        spawn_blocking(move || syscall::is_in_queued_try(thread)).map(|it| it.unwrap_or(true)).boxed_local()
+    }
+
     fn asks_to_truncate(&self, thread: u32, size: u64) -> LocalBoxFuture<'static, Option<bool>> {
         writers::asks_to_truncate(thread, size, LOOK_MAX).boxed_local()
     }

@@ -134,8 +134,12 @@ fn play(scene: impl AsyncFnOnce(&Slow, &Cache, &Rc<Inode>)) {
 fn play_on_kernel(drops_after_write_back: bool, scene: impl AsyncFnOnce(&Slow, &Cache, &Rc<Inode>)) {
     Sim::new(0).block_on(async {
         let (kernel, file) = (Rc::new(Slow::default()), |block| FileId::offline(BlockAddr(block)));
-        let features =
-            Features { maps_direct_files: true, drops_after_write_back, cuts_writes_at_pages: None };
+        let features = Features {
+            maps_direct_files: true,
+            drops_after_write_back,
+            rereads_from_start: false,
+            cuts_writes_at_pages: None,
+        };
         let cache = Cache::new(kernel.clone(), features, file(1));
         let inode = cache.inodes.borrow_mut().add(file(2), Attributes::new(Attr::default()));
         inode.opens.set(1);
