@@ -179,8 +179,8 @@ impl Kernel {
         let Some(handle) = inode.writeback.writers.borrow().last().cloned() else {
             return inode.writeback.note_failure(Errno::IO);
         };
-        if self.since(Release(6, 17)) {
-            // `iomap_writeback_handle_eof`.
+        if self.since(Release(6, 17)) && page.start() < inode.size() {
+            // `iomap_writeback_handle_eof`, which leaves a page alone that lies wholly past the end.
             page.bytes.borrow_mut()[page.part_of(&(inode.size()..u64::MAX))].fill(0);
         }
         let (offset, indexes) = (page.start(), page.index..page.index);
