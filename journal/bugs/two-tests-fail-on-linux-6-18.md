@@ -1,6 +1,6 @@
 # Two tests fail on Linux 6.18
 
-**Open.** One of them shows a loss of data.
+Fixed.
 
 ## How it showed
 
@@ -16,6 +16,9 @@
 Both were first taken for regressions that only a quiet machine shows. That search found [a real `EIO`](../decisions/mappers.md) near the first, and [nothing](killed-writer-hangs-behind-a-read-ahead.md) near the second.
 Nobody had compared the kernels, or run the old release there.
 
+The lost read was then put down to a dropped page, and the search was for what `/proc` hides there. A log of the requests, made on that kernel, ended the guessing at once.
+
 ## Cause
 
-Not known. The first depends on how the kernel repeats a ring's read after `EAGAIN`, and on what `/proc` shows of the ring. The second looks for the word "wait" in `/proc/PID/wchan`, so it may be the test's own fault.
+The first is [a fault of that kernel](a-ring-read-on-from-its-start.md), which the node now makes up for. The second was the test's: it looked for the word "wait" in `/proc/PID/wchan`.
+The writer did wait for the read-ahead's page, in `invalidate_inode_pages2_range`, but that kernel names the place `__folio_lock`. The test now takes that name too.

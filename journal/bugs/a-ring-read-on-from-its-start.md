@@ -1,0 +1,47 @@
+# On Linux 6.18, io_uring read the same bytes again and again
+
+Fixed for reads at an offset. Open for reads and writes at the descriptor's position.
+
+## How it showed
+
+[A test](two-tests-fail-on-linux-6-18.md) lost a long read into a mapping there. A log of its requests showed that no page had been dropped. The second of two requests, at offset 1,048,576, was sent back
+with `EAGAIN`, and came again *at offset 0*.
+
+The mapping has nothing to do with it. **On that kernel a ring's read of 4,096 bytes from a file of 100 returned 4,096,** with no other node and no fault. No test had read across a file's end by a ring.
+
+## Cause
+
+`fuse_direct_read_iter` sends every asynchronous read through `fuse_direct_IO`, which moves a copy of the position and never `ki_pos`. `io_read` continues a short read from `ki_pos`.
+A server that agrees to `FUSE_ASYNC_DIO` never sees that, since its reads complete later and are not continued. [We do not](async-writes-fill-a-nodes-memory.md). Linux 7.3 moves the position.
+
+## The options
+
+| Option | Outcome |
+|---|---|
+| Agree to `FUSE_ASYNC_DIO` there | Not built. One thread could again fill the node's memory, and no caller would be asleep for a look at its buffer. |
+| Say `EAGAIN` until a worker takes the read over, which continues nothing | Not built. That is 128 tries for each read, and a worker's read into a mapping [is the weakest kind](a-ring-was-not-seen.md). |
+| Take a read at the start of the last short one for its continuation, after a look | Not built. Every repeated `pread` of a small file would cost a look, and nothing says whether a continuation is to come. |
+| **Answer `POLL`, by which the ring says that one is to come** | Chosen (`calls/rereads.rs`). |
+
+The next try is answered from where the last ended. It is answered one byte short, so that the kernel sends no second request in it. The caller's stack tells it from a new read at the same offset.
+All this is done only if the kernel's FUSE is of version 7.40 to 7.45, and it does no harm if such a kernel has been mended.
+
+## Cost
+
+A debug build on a quiet machine with 6.18, for 100 bytes by a ring, with an eighth of the making of a ring in each:
+
+| | Before | After |
+|---|--:|--:|
+| Inside the file | 349 µs | 466 µs |
+| Across its end | 755 µs, and wrong | 1,582 µs |
+
+`poll` and `select` on a file now ask the node on those kernels. By reading, so does each of the 128 tries that a ring makes before it leaves a write without `O_DIRECT` to a worker. Plain reads and writes pay nothing.
+
+## What is left
+
+- **A ring's read or write at offset -1 does not move the descriptor's position** on 6.18, as a probe showed. No reply can move it.
+- Without the right to read stacks, a new read can be taken for the continuation of another that covers its offset, if one thread submits them together. With that right it takes a linked read.
+
+## Test
+
+`reads_across_the_end_of_a_file_get_its_bytes_once`, in `exactness::rings`, fails on 6.18 without the fix. With it, all of `exactness::rings` and `exactness::pins` passed there, and the two long reads 8 times of 8.
