@@ -51,7 +51,7 @@ pub struct Args {
     /// Where other nodes reach this one. [default: a free port on the address that reaches the disk]
     #[arg(long, value_name = "ADDR")]
     listen: Option<SocketAddr>,
-    /// The most memory to keep metadata in. Only mapped file data is cached: every `read` goes to the disk.
+    /// The most memory for caches. The bytes of files get what metadata leaves over.
     #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "512M")]
     cache_size: u64,
     /// How much free space all nodes together give back to a thin disk in a second, or 0 for none.

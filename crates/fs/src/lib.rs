@@ -65,7 +65,7 @@ pub use advisory::{Claim, LOCKS_PER_USER_MAX, Locker};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
-pub use data::{Growth, Handle, Presence};
+pub use data::{CachedReader, Growth, Handle, Presence, joined};
 pub use error::{Error, Lack, Result, VolumeError};
 pub use interrupt::Interrupt;
 pub use kernel_cache::{KernelCache, Recall};
@@ -90,7 +90,6 @@ pub struct Fs {
 
     open_files: RefCell<FxHashMap<FileId, Weak<data::OpenFile>>>,
     buffered: data::Buffered,
-    prefetched: data::Prefetched,
     directories: names::Directories,
     advisory: advisory::Advisory,
     /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.

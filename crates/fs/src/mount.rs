@@ -7,19 +7,16 @@ use std::time::Duration;
 use allmend_cluster::{Cluster, RemappedDisk, Stopped};
 use allmend_device::Disk;
 use allmend_env::{self as env, Task, failpoint};
-use allmend_format::{BLOCK_BYTES, Superblock};
+use allmend_format::Superblock;
 use allmend_journal::Journal;
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
 
-use crate::inode::InodeCache;
+use crate::inode::{INODE_BYTES, InodeCache};
 use crate::replay::replayer;
 use crate::space::{Allocator, Unmapping};
 use crate::volume::{Volume, read_durable};
 use crate::{Error, Fs, Lock, Result, VolumeError, read_superblock};
-
-/// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
-const INODE_BYTES: usize = BLOCK_BYTES + 1024;
 
 /// A node that makes no headway with leaving for this long stops, and the others recover it.
 const LEAVING_MAX: Duration = Duration::from_secs(30);
@@ -31,7 +28,7 @@ pub struct Config {
     pub cluster: allmend_cluster::Config,
     /// When its journal commits and checkpoints.
     pub journal: allmend_journal::Config,
-    /// The most memory for cached inodes, tree nodes and their locks.
+    /// The most memory for cached inodes, tree nodes, their locks, and the bytes of files.
     pub cache_bytes: usize,
     /// When free space goes back to a thin disk.
     pub unmapping: Unmapping,
@@ -116,16 +113,15 @@ impl Fs {
     ) -> Self {
         let locks = allmend_locks::Config { cached_max: (cache_bytes / 4 * 3 / INODE_BYTES).max(16) };
         let locks = Locks::start(cluster.clone(), locks, this.clone());
-        let volume = Volume::new(superblock, disk, cluster, journal, locks, cache_bytes / 4);
+        let volume = Volume::new(superblock, disk, cluster, journal, locks, cache_bytes / 16 * 3);
         Self {
             this: this.clone(),
-            cache: InodeCache::new(Allocator::new(volume, this.clone()), this.clone()),
+            cache: InodeCache::new(Allocator::new(volume, this.clone()), this.clone(), cache_bytes),
             life: Life::default(),
             untold: RefCell::default(),
             pageless: Default::default(),
             open_files: RefCell::default(),
             buffered: Default::default(),
-            prefetched: Default::default(),
             directories: Default::default(),
             advisory: Default::default(),
             serials: [0, 1].map(Cell::new),

@@ -46,6 +46,8 @@ pub struct FsStats {
     counters: Counters,
     cached_inodes: usize,
     cached_nodes: usize,
+    /// Of the contents of files.
+    cached_bytes: u64,
     open_files: usize,
     buffered_blocks: u64,
     pool_blocks: u64,
@@ -60,6 +62,7 @@ impl Fs {
             counters: self.counters.clone(),
             cached_inodes: self.inodes.borrow().len(),
             cached_nodes: self.nodes.borrow().len(),
+            cached_bytes: self.byte_cache.bytes(),
             open_files: self.open_files.borrow().len(),
             buffered_blocks: self.buffered.blocks.get(),
             pool_blocks: self.pool.spare_blocks(),

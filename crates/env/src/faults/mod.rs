@@ -62,6 +62,10 @@ bugs! {
     NoInvalidation = "no-invalidation",
     /// Renew a lease that was declared void, without looking at the view.
     RenewUnawares = "renew-unawares",
+    /// Leave a file's cached bytes as they are when its buffer is written back.
+    CacheMissesWrite = "cache-misses-write",
+    /// Keep a file's cached bytes when it is truncated or gets a hole.
+    CacheMissesCut = "cache-misses-cut",
     /// Give the kernel one inode for all the names of a file.
     OneInodeForTwoNames = "one-inode-for-two-names",
     /// Let the kernel keep a name, which another node can change.

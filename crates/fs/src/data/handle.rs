@@ -5,11 +5,13 @@
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::rc::{Rc, Weak};
+use std::sync::Arc;
 
 use allmend_env::{Bug, failpoint, planted};
 use allmend_format::FileId;
 use allmend_locks::Pin;
 
+use super::read_ahead::Stream;
 use crate::inode::Shared;
 use crate::silent::restart_if_void;
 use crate::{Attr, Caller, Error, Fs, Presence, Result};
@@ -44,6 +46,7 @@ pub struct Handle {
     failures_seen: Cell<u32>,
     /// The same for the losses that the inode counts, which may be any node's.
     pub(super) losses_seen: Cell<u32>,
+    pub(super) stream: Arc<Stream>,
     /// Set once an advisory lock has been taken through this handle.
     pub(crate) locking: OnceCell<Box<dyn AdvisoryLocks>>,
 }
@@ -72,6 +75,7 @@ impl Fs {
             open: None,
             failures_seen: Cell::new(0),
             losses_seen: Cell::new(0),
+            stream: Arc::default(),
             locking: OnceCell::new(),
         };
         Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
@@ -205,7 +209,14 @@ impl Fs {
         });
         let failures_seen = Cell::new(open.failures.borrow().0);
         let losses_seen = Cell::new(locked.fields().reported_losses.get());
-        Handle { file: locked.id, open: Some(open), failures_seen, losses_seen, locking: OnceCell::new() }
+        Handle {
+            file: locked.id,
+            open: Some(open),
+            failures_seen,
+            losses_seen,
+            stream: Arc::default(),
+            locking: OnceCell::new(),
+        }
     }
 
     pub(crate) fn is_linkable(&self, file: FileId) -> bool {

@@ -17,7 +17,7 @@ use allmend_locks::{Guard, Mode};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::data::{Consulted, Question};
+use crate::data::{Consulted, Question, joined};
 use crate::inode::Shared;
 use crate::{Error, Fs, Lock, Result, peers};
 
@@ -49,7 +49,7 @@ impl Question for Read {
             return Err(Error::TooLarge);
         }
         reached("a mapper read for another node");
-        fs.read_locked(file, self.offset, self.length).await
+        fs.read_locked(file, self.offset, self.length, None).await.map(joined)
     }
 
     fn shows_stores_to(&self) -> Range<u64> {

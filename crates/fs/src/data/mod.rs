@@ -2,19 +2,21 @@
 //!
 //! A write goes to a *buffer*, with its space reserved, so that only `write` can find the volume
 //! full. *Write-back* chooses the blocks, makes the data durable and only then commits the mappings
-//! and the size. Data is cached by the kernel and not here.
+//! and the size. Reads go through a cache, which holds what is on the disk and never what is buffered.
 
+mod blocks;
 mod buffer;
+mod cache;
 mod handle;
 mod inline;
 mod loss;
 mod mapper;
 mod mapping;
-mod prefetched;
 mod presence;
 mod punch;
 mod question;
 mod read;
+mod read_ahead;
 mod relocate;
 mod resize;
 mod running;
@@ -28,12 +30,13 @@ use std::ops::Range;
 use allmend_format::BLOCK_BYTES;
 
 pub(crate) use buffer::Buffered;
+pub use cache::CachedReader;
 pub use handle::Handle;
 pub(crate) use handle::{AdvisoryLocks, OpenFile};
 pub(crate) use mapper::Read;
-pub(crate) use prefetched::Prefetched;
 pub use presence::Presence;
 pub(crate) use question::{Consulted, Question};
+pub use read::joined;
 pub use size_notice::Growth;
 
 use crate::inode::{Buffer, overlay};

@@ -9,6 +9,7 @@ use allmend_format::item::Mapping;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
+use super::read_ahead::Stream;
 use super::size_notice::Growth;
 use super::{BLOCK, Read, blocks_of, overlay};
 use crate::data::Consulted;
@@ -17,13 +18,23 @@ use crate::inode::tree::Tree;
 use crate::silent::restart_if_void;
 use crate::{Error, Fs, Handle, Result, Seek};
 
+/// The pieces of a read as one.
+pub fn joined(pieces: Vec<Bytes>) -> Bytes {
+    <[Bytes; 1]>::try_from(pieces).map_or_else(|pieces| pieces.concat().into(), |[only]| only)
+}
+
 impl Fs {
     /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
     pub async fn read(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
+        self.read_pieces(handle, offset, length).await.map(joined)
+    }
+
+    /// [`Fs::read`], in the pieces that the cache has, which spares a copy.
+    pub async fn read_pieces(&self, handle: &Handle, offset: u64, length: usize) -> Result<Vec<Bytes>> {
         failpoint("fs.read.begin").await;
         restart_if_void(async || match self.consult_mapper(handle.file(), &Read { offset, length }).await? {
-            Consulted::Here(locked) => self.read_locked(&locked, offset, length).await,
-            Consulted::There(bytes) if bytes.len() <= length => Ok(bytes),
+            Consulted::Here(locked) => self.read_locked(&locked, offset, length, Some(&handle.stream)).await,
+            Consulted::There(bytes) if bytes.len() <= length => Ok(vec![bytes]),
             Consulted::There(_) => Err(Error::Invalid),
         })
         .await
@@ -45,7 +56,7 @@ impl Fs {
             prepare(locked.size()).await;
             self.expect_unfenced()?;
             self.expect_not_void(locked.id)?;
-            Ok((self.read_locked(locked, offset, length).await?, locked.size()))
+            Ok((joined(self.read_locked(locked, offset, length, None).await?), locked.size()))
         };
         if !to_modify {
             return restart_if_void(async || read(&self.shared(handle.file()).await?).await).await;
@@ -65,27 +76,50 @@ impl Fs {
         }
     }
 
-    pub(super) async fn read_locked(&self, locked: &Shared, offset: u64, length: usize) -> Result<Bytes> {
+    /// Only a read that is part of a `stream` fills the cache. The kernel keeps the others, and reads ahead for them.
+    pub(super) async fn read_locked(
+        &self,
+        locked: &Shared,
+        offset: u64,
+        length: usize,
+        stream: Option<&Stream>,
+    ) -> Result<Vec<Bytes>> {
         locked.expect_regular()?;
-        let end = offset.saturating_add(length as u64).min(locked.size());
-        if offset >= end {
-            return Ok(Bytes::new());
+        let bytes = offset..offset.saturating_add(length as u64).min(locked.size());
+        if bytes.is_empty() {
+            return Ok(Vec::new());
         }
         if offset == 0 {
             self.directories.walks.read(locked.id);
         }
-        if let Some(bytes) = locked.read_prefetched(offset..end) {
-            return Ok(bytes);
-        }
-        let stored = self.read_stored(locked, offset..end).await?;
-        Ok(match &*locked.buffer.borrow() {
-            None => stored,
-            Some(buffer) => {
-                let mut bytes = Vec::from(stored);
-                buffer.overlay(&mut bytes, offset);
-                bytes.into()
+        let is_buffered = |block| locked.buffer.borrow().as_ref().is_some_and(|buffer| buffer.has(block));
+        let stored = bytes.start..bytes.end.min(locked.fields().size.get());
+        let mut pieces = Vec::new();
+        if !stored.is_empty() && !blocks_of(stored.clone()).all(is_buffered) {
+            if let Some(stream) = stream {
+                self.fetch_for(locked, stream, stored.clone()).await;
             }
-        })
+            pieces = self.read_cached_or_stored(locked, stored.clone()).await?;
+        }
+        let buffer = locked.buffer.borrow();
+        let is_changed = || stored != bytes || blocks_of(bytes.clone()).any(is_buffered);
+        let Some(buffer) = buffer.as_ref().filter(|_| is_changed()) else { return Ok(pieces) };
+        let mut whole = Vec::from(joined(pieces));
+        whole.resize((bytes.end - bytes.start) as usize, 0);
+        buffer.overlay(&mut whole, offset);
+        Ok(vec![whole.into()])
+    }
+
+    /// `bytes` of the file as of its last transaction, which all lie within its size then.
+    pub(super) async fn read_cached_or_stored(
+        &self,
+        locked: &Shared,
+        bytes: Range<u64>,
+    ) -> Result<Vec<Bytes>> {
+        match self.read_if_cached(locked, bytes.clone()).await? {
+            Some(pieces) => Ok(pieces),
+            None => Ok(vec![Box::pin(self.read_stored(locked, bytes)).await?]),
+        }
     }
 
     /// Where the symbolic link `file` points.
@@ -158,7 +192,7 @@ impl Fs {
             let written =
                 tree.mappings(blocks_of(stored.clone())).await?.into_iter().filter(|mapping| mapping.written);
             let read = async |mapping: Mapping| {
-                self.read_extent(mapping.extent).await.map(|data| (mapping.index * BLOCK, data))
+                self.read_blocks(mapping).await.map(|data| (mapping.index * BLOCK, data))
             };
             let pieces = try_join_all(written.map(read)).await?;
             self.expect_not_void(locked.id)?;

@@ -8,7 +8,7 @@ use allmend_format::item::Mapping;
 use allmend_journal::{Cover, Promise};
 
 use super::write_back::Order;
-use super::{BLOCK, blocks_of};
+use super::{BLOCK, blocks_of, joined};
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
@@ -247,7 +247,8 @@ impl Fs {
     ) -> Result<()> {
         let mut old = Vec::new();
         for block in merged {
-            old.push((block, self.read_stored(locked, block * BLOCK..(block + 1) * BLOCK).await?));
+            let stored = block * BLOCK..locked.fields().size.get().min((block + 1) * BLOCK);
+            old.push((block, joined(self.read_cached_or_stored(locked, stored).await?)));
         }
         // The caller may have been killed, and let go, during those reads.
         interrupt::act()?;

@@ -10,6 +10,7 @@ use allmend_locks::{Guard, Mode};
 use futures::future::LocalBoxFuture;
 use rustc_hash::FxHashMap;
 
+use super::eviction::ByteCache;
 use super::unanswered::Unanswered;
 use super::{Exclusive, Inode};
 use crate::space::Allocator;
@@ -21,6 +22,7 @@ pub struct InodeCache {
     namespace: Weak<dyn Namespace>,
     /// The files whose locks are here, and that have been used since.
     pub(crate) inodes: RefCell<FxHashMap<FileId, Rc<Inode>>>,
+    pub(crate) byte_cache: Rc<ByteCache>,
     /// The cache above this one, which must forget a file before this one does.
     pub(crate) kernel: RefCell<Option<Rc<dyn KernelCache>>>,
     pub(crate) unanswered: Unanswered,
@@ -42,11 +44,12 @@ pub(crate) trait Namespace {
 }
 
 impl InodeCache {
-    pub(crate) fn new(allocator: Rc<Allocator>, namespace: Weak<dyn Namespace>) -> Self {
+    pub(crate) fn new(allocator: Rc<Allocator>, namespace: Weak<dyn Namespace>, cache_bytes: usize) -> Self {
         Self {
             allocator,
             namespace,
             inodes: RefCell::default(),
+            byte_cache: ByteCache::new(cache_bytes),
             kernel: RefCell::default(),
             unanswered: Unanswered::default(),
         }

@@ -127,7 +127,9 @@ impl<'a> Tree<'a> {
         let changed = self.changed.iter().find(|node| node.addr() == pointer.addr()).cloned();
         let child = match changed.or_else(|| self.cache.cached_node(pointer, owner)) {
             Some(child) => child,
-            None => Box::pin(self.cache.read_node(pointer, owner)).await?,
+            None => {
+                Box::pin(self.cache.read_node(pointer, owner)).await.inspect(|_| self.cache.evict_bytes())?
+            }
         };
         let node = child.node();
         let in_order = node.item(0).0 >= branch.item(index).0

@@ -8,7 +8,7 @@ mod size;
 
 use std::rc::Rc;
 
-use allmend_env::{Instant, failpoint};
+use allmend_env::{Bug, Instant, failpoint, planted};
 use allmend_format::inode::{self, Flag, Time};
 use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId};
 use allmend_journal::{Change, Lsn};
@@ -280,6 +280,7 @@ impl InodeCache {
             inode.last_change.set(lsn);
             inode.rests_on.set(rests_on);
         }
+        self.evict_bytes();
         Ok(lsn)
     }
 
@@ -328,6 +329,11 @@ impl InodeCache {
             Some(locked) => {
                 changes.push(Change::Write(root.clone()));
                 locked.ownership.record(&edit.entry_keys, root.version(), lsn);
+                if root.inode().content_version != locked.fields().content_version
+                    && !planted(Bug::CacheMissesCut)
+                {
+                    locked.contents.take();
+                }
                 locked.set_block(root);
                 if edit.precedes_data {
                     locked.shortened.set(Some(lsn));
@@ -358,6 +364,7 @@ impl InodeCache {
     fn bury(&self, file: FileId) -> Change {
         if let Some(inode) = self.inodes.borrow_mut().remove(&file) {
             inode.evicted.set(true);
+            inode.contents.take();
         }
         if self.journal.never_home(file.block()) {
             self.pool.quarantine(file.block().into(), None);

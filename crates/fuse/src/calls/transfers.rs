@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Bug, failpoint, now, planted, reached, sleep};
-use allmend_fs::{Allocate, Error, Seek, WriteAt};
+use allmend_fs::{Allocate, Error, Seek, WriteAt, joined};
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
@@ -54,7 +54,7 @@ impl Adapter {
         if inode.file.is_mapped() && (changes > 0 || inode.file.has_aliases()) {
             Box::pin(self.collect_stores_to(&inode.file, bytes.clone())).await;
         }
-        let read = async || self.fs.read(&open.handle, offset, size as usize).await.map_err(errno);
+        let read = async || self.fs.read_pieces(&open.handle, offset, size as usize).await.map_err(errno);
         let mut data = read().await?;
         if inode.file.changes_beside_stores.get() != changes {
             // It may show such a change, and not a store that came before that.
@@ -63,8 +63,9 @@ impl Adapter {
             data = Box::pin(read()).await?;
         }
         if !self.pins.may_be_any() {
-            return Ok(Reply::Pieces(vec![data]));
+            return Ok(Reply::Pieces(data));
         }
+        let data = joined(data);
         if !self.interrupts.is_abandoned(request) {
             self.keep_if_pinned(inode, offset, &data, request.header.thread).await?;
         }

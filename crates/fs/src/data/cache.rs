@@ -1,0 +1,169 @@
+//! Reading through the node's cache (`inode/contents.rs`), and filling it.
+//!
+//! The cache is only a short cut. Whenever it lacks room or its read of the disk fails, the caller reads just what it
+//! wants without it, so a bad sector fails only the reads that include it.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use allmend_env::{self as env, reached};
+use allmend_format::inode::{FileKind, Flag};
+use bytes::Bytes;
+
+use super::read_ahead::{RUN_BYTES_MAX, Sizes, Stream};
+use super::{BLOCK, blocks_of};
+use crate::inode::tree::Tree;
+use crate::inode::{Contents, Shared};
+use crate::{Fs, Handle, Result};
+
+/// A larger file takes longer to use than to wait for, so a walk does not prefetch it.
+const PREFETCHED_BYTES_MAX: u64 = 64 << 10;
+
+/// No stream is read ahead while this many runs are on their way. They would only queue before the reads that are waited for.
+const AWAITED_RUNS_MAX: u64 = 32;
+
+/// What holes are cached as. Its pages are never touched.
+static ZEROS: std::sync::LazyLock<Bytes> =
+    std::sync::LazyLock::new(|| vec![0; RUN_BYTES_MAX as usize].into());
+
+/// Lets any thread answer reads through one handle from the cache. See [`Fs::cached_reader`].
+#[derive(Clone)]
+pub struct CachedReader {
+    contents: Arc<Contents>,
+    stream: Arc<Stream>,
+    sizes: Sizes,
+}
+
+impl CachedReader {
+    /// What [`Fs::read_pieces`] would return now. `None` if that must be called instead: the bytes are not here, more are
+    /// to be read ahead, or the file may have changed.
+    pub fn read(&self, offset: u64, length: usize) -> Option<Vec<Bytes>> {
+        let mut state = self.contents.lock();
+        let (size, _) = state.open.filter(|(_, until)| env::now() < *until)?;
+        let bytes = offset..offset.saturating_add(length as u64).min(size);
+        if bytes.is_empty() {
+            return Some(Vec::new());
+        }
+        let length = self.stream.length_with(&bytes);
+        if length > 0
+            && state.first_gap(bytes.end..self.sizes.ahead_of(bytes.end, length).min(size)).is_some()
+        {
+            return None;
+        }
+        let pieces = state.read(bytes.clone())?;
+        self.stream.advance(bytes.end, length);
+        Some(pieces)
+    }
+}
+
+impl Fs {
+    /// A reader for other threads, if the file has cached bytes and nothing keeps them from being its contents. It works
+    /// until the present lease ends, the lock is recalled or anybody here locks the file to change it. Another call renews it,
+    /// unless the bytes have been dropped meanwhile. It knows nothing of stores to a mapping.
+    pub fn cached_reader(&self, handle: &Handle) -> Option<CachedReader> {
+        let locked = self.shared_at_once(handle.file()).filter(is_cacheable)?;
+        let contents = Arc::clone(locked.contents.borrow().as_ref()?);
+        contents.lock().open = Some((locked.size(), self.valid_until(&locked)));
+        Some(CachedReader { contents, stream: handle.stream.clone(), sizes: self.fetch_sizes() })
+    }
+
+    /// Reads the whole of a small file into the cache, for a walk that reads what it finds.
+    pub(crate) async fn prefetch_contents(&self, locked: &Shared) -> Result<()> {
+        let size = locked.fields().size.get();
+        if is_cacheable(locked) && size <= PREFETCHED_BYTES_MAX.min(self.room_for_bytes() / 4) {
+            let contents = self.contents_of(locked);
+            self.start_reads(locked, &contents, 0..size, false).await?;
+            contents.arrived(&(0..size)).await;
+        }
+        Ok(())
+    }
+
+    /// The stored `bytes` of the file, if they are cached or on their way.
+    pub(super) async fn read_if_cached(
+        &self,
+        locked: &Shared,
+        bytes: Range<u64>,
+    ) -> Result<Option<Vec<Bytes>>> {
+        let Some(contents) = locked.contents.borrow().as_deref().cloned() else { return Ok(None) };
+        contents.arrived(&bytes).await;
+        self.expect_not_void(locked.id)?;
+        Ok(contents.lock().read(bytes))
+    }
+
+    /// Sends for the stored `bytes` of the file, and for what the next reads of `stream` are likely to want.
+    pub(super) async fn fetch_for(&self, locked: &Shared, stream: &Stream, bytes: Range<u64>) {
+        let (sizes, room) = (self.fetch_sizes(), self.room_for_bytes());
+        if !is_cacheable(locked) || (bytes.end - bytes.start).max(sizes.tile) > room / 4 {
+            return;
+        }
+        let (contents, mut length) = (self.contents_of(locked), stream.length_with(&bytes));
+        let is_miss = contents.lock().first_gap(bytes.clone()).is_some();
+        if is_miss {
+            // If it had been read ahead, that was further than the cache could keep.
+            length = length.min((bytes.end - bytes.start).max(sizes.tile));
+        } else {
+            reached("a read was answered from the node's cache");
+        }
+        stream.advance(bytes.end, length);
+        let is_busy = self.byte_cache.awaited_bytes.get() >= (AWAITED_RUNS_MAX * sizes.run).min(room / 4);
+        let is_guess = length == 0 && is_miss && self.byte_cache.should_guess();
+        let wanted = match length {
+            0 if is_guess => sizes.around(&bytes),
+            1.. if !is_busy => bytes.start..sizes.ahead_of(bytes.end, length),
+            _ => bytes.clone(),
+        };
+        let wanted = wanted.start..wanted.end.min(locked.fields().size.get());
+        let gap = Some(contents.lock())
+            .filter(|state| !state.has_failed)
+            .and_then(|it| it.first_gap(wanted.clone()));
+        if let Some(gap) = gap {
+            let is_guess = is_guess && blocks_of(wanted.clone()) != blocks_of(bytes);
+            // The tree may be damaged where the caller does not look. If it does look there, it finds out.
+            _ = Box::pin(self.start_reads(locked, &contents, gap.start..wanted.end, is_guess)).await;
+        }
+    }
+
+    /// Starts a read for each block of `bytes` that is neither cached nor on its way.
+    async fn start_reads(
+        &self,
+        locked: &Shared,
+        contents: &Arc<Contents>,
+        bytes: Range<u64>,
+        is_guess: bool,
+    ) -> Result<()> {
+        let (blocks, run_bytes) = (blocks_of(bytes), self.fetch_sizes().run);
+        let mut mappings = Tree::of(self, locked).mappings(blocks.clone()).await?;
+        mappings.retain(|mapping| mapping.written);
+        let mut at = blocks.start * BLOCK;
+        while let Some(gap) = { contents.lock().first_gap(at..blocks.end * BLOCK) } {
+            let run = blocks_of(gap.start..gap.end.min((gap.start + 1).next_multiple_of(run_bytes)));
+            let next = mappings.get(mappings.partition_point(|mapping| mapping.end() <= run.start));
+            let next = next.and_then(|mapping| mapping.clip(run.start, run.end));
+            let stored = next.filter(|mapping| mapping.index == run.start);
+            at = BLOCK * stored.map_or(next.map_or(run.end, |next| next.index), |stored| stored.end());
+            let place = self.byte_cache.expect(contents, gap.start..at, is_guess);
+            let Some(stored) = stored else {
+                place.fill(ZEROS.slice(..(at - gap.start) as usize));
+                continue;
+            };
+            let fs = self.strong();
+            env::spawn(async move {
+                if let Ok(bytes) = fs.read_blocks(stored).await {
+                    place.fill(bytes);
+                }
+            });
+        }
+        self.evict_bytes();
+        Ok(())
+    }
+
+    fn fetch_sizes(&self) -> Sizes {
+        Sizes::for_cache(self.byte_cache.total_bytes)
+    }
+}
+
+/// Whether the file's bytes are just what its blocks hold. A commit that ends this drops what is cached.
+fn is_cacheable(locked: &Shared) -> bool {
+    let fields = locked.fields();
+    fields.kind() == FileKind::Regular && !fields.has(Flag::Inline) && fields.unfinished_hole().is_none()
+}

@@ -1,0 +1,223 @@
+//! Keeps the cached bytes of all files within the memory that inodes and tree nodes leave over.
+//!
+//! A run enters a queue of newcomers. If it has been read again by the time that it reaches the front, it joins the
+//! regulars, which go round for as long as they are read. So a stream of any length displaces only other newcomers, and a
+//! hit moves nothing, which lets any thread make one. This is S3-FIFO without its ghosts.
+
+use std::cell::{Cell, RefCell};
+use std::ops::{Deref, Range};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use allmend_format::BLOCK_BYTES;
+use bytes::Bytes;
+use hashlink::LinkedHashMap;
+use rustc_hash::FxBuildHasher;
+
+use super::contents::{Contents, Run, State, Usage};
+use super::{Inode, InodeCache};
+
+/// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
+pub(crate) const INODE_BYTES: usize = BLOCK_BYTES + 1024;
+
+/// What a run costs beside its bytes: its entries, and its share of what its file needs to have any.
+const RUN_OVERHEAD_BYTES: u64 = 512;
+
+/// Guessing stops below half of this. The verdict on a guess comes late, so a lucky one must not be enough to resume.
+const TRUST_MAX: u32 = 256;
+
+/// Then one miss in this many still guesses, to find out when it pays again.
+const PROBE_EVERY: u64 = 16;
+
+/// The runs that have arrived, by id, oldest first, each with its file and its offset.
+#[derive(Default)]
+struct Queue {
+    runs: LinkedHashMap<u64, (Arc<Contents>, u64), FxBuildHasher>,
+    bytes: u64,
+}
+
+/// The cached bytes of all files.
+pub(crate) struct ByteCache {
+    /// The memory for these, for inodes and for tree nodes together.
+    pub total_bytes: u64,
+    newcomers: RefCell<Queue>,
+    regulars: RefCell<Queue>,
+    /// What is on its way from the disk, wanted still or not.
+    pub awaited_bytes: Cell<u64>,
+    last_id: Cell<u64>,
+    /// Rises with each guess that was read more than once, and falls with each other.
+    trust: Cell<u32>,
+}
+
+/// An inode's hold on its [`Contents`]. Dropping it empties and closes them for good.
+pub(crate) struct Cached {
+    contents: Arc<Contents>,
+    cache: Rc<ByteCache>,
+}
+
+/// The place for the bytes of one read of the disk.
+pub(crate) struct Awaited {
+    contents: Arc<Contents>,
+    cache: Rc<ByteCache>,
+    id: u64,
+    bytes: Range<u64>,
+}
+
+impl Queue {
+    fn push(&mut self, contents: Arc<Contents>, start: u64, run: &Run) {
+        self.runs.insert(run.id, (contents, start));
+        self.bytes += cost(start, run);
+    }
+
+    fn remove(&mut self, start: u64, run: &Run) -> bool {
+        self.runs.remove(&run.id).inspect(|_| self.bytes -= cost(start, run)).is_some()
+    }
+}
+
+fn cost(start: u64, run: &Run) -> u64 {
+    run.end - start + RUN_OVERHEAD_BYTES
+}
+
+impl ByteCache {
+    pub fn new(total_bytes: usize) -> Rc<Self> {
+        Rc::new(Self {
+            total_bytes: total_bytes as u64,
+            newcomers: RefCell::default(),
+            regulars: RefCell::default(),
+            awaited_bytes: Cell::new(0),
+            last_id: Cell::new(0),
+            trust: Cell::new(TRUST_MAX),
+        })
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.newcomers.borrow().bytes + self.regulars.borrow().bytes + self.awaited_bytes.get()
+    }
+
+    /// Whether a scattered read that misses should fetch its surroundings too.
+    pub fn should_guess(&self) -> bool {
+        self.trust.get() > TRUST_MAX / 2 || self.last_id.get().is_multiple_of(PROBE_EVERY)
+    }
+
+    fn remove(&self, state: &mut State, start: u64) {
+        if let Some(run) = state.runs.remove(&start) {
+            _ = self.newcomers.borrow_mut().remove(start, &run)
+                || self.regulars.borrow_mut().remove(start, &run);
+        }
+        if state.runs.is_empty() {
+            // An empty map keeps its last node.
+            state.runs.clear();
+        }
+    }
+
+    fn shrink_to(&self, room: u64) {
+        while self.bytes() > room {
+            // Read-ahead waits among the newcomers, so they get more than the usual tenth.
+            let is_new = self.newcomers.borrow().bytes > room / 4 || self.regulars.borrow().bytes == 0;
+            let queue = if is_new { &self.newcomers } else { &self.regulars };
+            let Some((contents, start)) = queue.borrow().runs.front().map(|(_, it)| it.clone()) else {
+                return;
+            };
+            let mut state = contents.lock();
+            let run = state.runs.get_mut(&start).expect("a run leaves its queue when it is removed");
+            if std::mem::take(&mut run.usage.is_guess) {
+                let was_right = run.usage.reads > 1;
+                self.trust.update(|it| if was_right { TRUST_MAX.min(it + 2) } else { it.saturating_sub(1) });
+            }
+            if run.usage.credit == 0 {
+                self.remove(&mut state, start);
+            } else {
+                run.usage.credit -= 1;
+                queue.borrow_mut().remove(start, run);
+                self.regulars.borrow_mut().push(contents.clone(), start, run);
+            }
+        }
+    }
+
+    /// Makes a place for `bytes`, of which `contents` have none.
+    pub fn expect(self: &Rc<Self>, contents: &Arc<Contents>, bytes: Range<u64>, is_guess: bool) -> Awaited {
+        self.last_id.update(|id| id + 1);
+        self.awaited_bytes.update(|sum| sum + (bytes.end - bytes.start));
+        let (id, mut usage) = (self.last_id.get(), Usage::default());
+        usage.is_guess = is_guess;
+        contents.lock().runs.insert(bytes.start, Run { id, end: bytes.end, bytes: None, usage });
+        Awaited { contents: contents.clone(), cache: self.clone(), id, bytes }
+    }
+}
+
+impl Awaited {
+    /// Fills the place, if it is still there.
+    pub fn fill(self, bytes: Bytes) {
+        assert_eq!(bytes.len() as u64, self.bytes.end - self.bytes.start);
+        let mut state = self.contents.lock();
+        if let Some(run) = state.runs.get_mut(&self.bytes.start).filter(|run| run.id == self.id) {
+            run.bytes = Some(bytes);
+            self.cache.newcomers.borrow_mut().push(self.contents.clone(), self.bytes.start, run);
+        }
+    }
+}
+
+impl Drop for Awaited {
+    fn drop(&mut self) {
+        let mut state = self.contents.lock();
+        if state.runs.get(&self.bytes.start).is_some_and(|run| run.id == self.id && run.bytes.is_none()) {
+            self.cache.remove(&mut state, self.bytes.start);
+            state.has_failed = true;
+        }
+        self.cache.awaited_bytes.update(|sum| sum - (self.bytes.end - self.bytes.start));
+        self.contents.arrival.notify_waiters();
+    }
+}
+
+impl Cached {
+    /// Takes in `data`, which the file now has at `offset`.
+    pub fn update(&self, offset: u64, data: &[u8]) {
+        let mut state = self.lock();
+        state.update(offset, data).into_iter().for_each(|start| self.cache.remove(&mut state, start));
+    }
+}
+
+impl Deref for Cached {
+    type Target = Arc<Contents>;
+
+    fn deref(&self) -> &Arc<Contents> {
+        &self.contents
+    }
+}
+
+impl Drop for Cached {
+    fn drop(&mut self) {
+        let mut state = self.contents.lock();
+        state.open = None;
+        while let Some((&start, _)) = state.runs.first_key_value() {
+            self.cache.remove(&mut state, start);
+        }
+    }
+}
+
+impl Inode {
+    /// Keeps other threads from answering with the file's cached bytes, until they are opened again.
+    pub fn close_contents(&self) {
+        self.contents.borrow().iter().for_each(|cached| cached.lock().open = None);
+    }
+}
+
+impl InodeCache {
+    /// The cached bytes of `inode`, which may be none yet.
+    pub(crate) fn contents_of(&self, inode: &Inode) -> Arc<Contents> {
+        let new = || Cached { contents: Arc::default(), cache: self.byte_cache.clone() };
+        inode.contents.borrow_mut().get_or_insert_with(new).contents.clone()
+    }
+
+    /// How much memory the bytes of files may take just now. A sixteenth of the whole is always theirs.
+    pub(crate) fn room_for_bytes(&self) -> u64 {
+        let metadata = self.inodes.borrow().len() * INODE_BYTES + self.nodes.borrow().len() * BLOCK_BYTES;
+        let total = self.byte_cache.total_bytes;
+        total.saturating_sub(metadata as u64).max(total / 16)
+    }
+
+    /// Follows whatever has added to the caches.
+    pub(crate) fn evict_bytes(&self) {
+        self.byte_cache.shrink_to(self.room_for_bytes());
+    }
+}
