@@ -12,6 +12,9 @@ use anyhow::{Context, ensure};
 /// How long a command that may write waits for a silent portal to show its LUN, unless the volume is named.
 const WRITERS_PORTAL_PATIENCE: Duration = Duration::from_secs(3);
 
+/// One session reads 2 to 4 GiB/s, if the link and the array allow.
+const READ_SESSIONS_USUALLY: usize = 4;
+
 /// A disk, as the commands that use a volume are told of it.
 #[derive(clap::Args)]
 pub struct DiskArgs {
@@ -77,7 +80,18 @@ impl DiskArgs {
 
     /// Like [`Self::connect`], but says so if the disk is open to every user who can reach it.
     pub async fn connect_and_warn(&self) -> anyhow::Result<Disk> {
-        self.connect_with(Options { on_open_disk: Some(warn_of_open_disk), ..self.writers_options()? }).await
+        self.connect_with(self.warners_options()?).await
+    }
+
+    /// The same for a mount, which has threads for file data.
+    pub async fn connect_for_streams(&self, read_sessions: Option<u8>) -> anyhow::Result<Disk> {
+        let usual = allmend_env::threads::worth_having(READ_SESSIONS_USUALLY);
+        let read_sessions = read_sessions.map_or(usual, usize::from);
+        self.connect_with(Options { read_sessions, pumps_writes: true, ..self.warners_options()? }).await
+    }
+
+    fn warners_options(&self) -> anyhow::Result<Options> {
+        Ok(Options { on_open_disk: Some(warn_of_open_disk), ..self.writers_options()? })
     }
 
     /// Opens a new session without waiting long for any portal, and reads the superblock of the volume on the disk.

@@ -54,6 +54,10 @@ pub struct Args {
     /// The most memory for caches. The bytes of files get what metadata leaves over.
     #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "512M")]
     cache_size: u64,
+    /// The most further sessions to open with the disk while programs read much. They take no registration. Give 0 if
+    /// the array is short of sessions. [default: 4, or half the processors]
+    #[arg(long, value_name = "N", env = "ALLMEND_READ_SESSIONS", value_parser = clap::value_parser!(u8).range(..=32))]
+    read_sessions: Option<u8>,
     /// How much free space all nodes together give back to a thin disk in a second, or 0 for none.
     #[arg(long, value_name = "SIZE", value_parser = size::parse, default_value = "1G")]
     unmap_rate: u64,
@@ -248,7 +252,7 @@ impl Args {
             None => None,
         };
         let join = async {
-            let disk = self.disk.connect_and_warn().await?;
+            let disk = self.disk.connect_for_streams(self.read_sessions).await?;
             Fs::mount(disk, self.config()).await.with_context(|| format!("cannot mount {url}"))
         };
         let fs = tokio::select! {

@@ -11,6 +11,10 @@ pub struct Stats {
     pub reads: u64,
     /// Bytes that they asked for.
     pub read_bytes: u64,
+    /// Those of them that came through further sessions.
+    pub read_bytes_aside: u64,
+    /// How many such sessions there are now.
+    pub read_sessions: u64,
     /// WRITE commands.
     pub writes: u64,
     /// Bytes that they carried.

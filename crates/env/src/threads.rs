@@ -62,15 +62,25 @@ impl Crew {
 
     /// Has `job` run soon on one of the threads, or else runs it at once.
     pub fn run(&'static self, job: impl FnOnce() + Send + 'static) {
+        self.offer(job, true);
+    }
+
+    /// The same, but the job waits behind no other.
+    pub fn run_at_once(&'static self, job: impl FnOnce() + Send + 'static) {
+        self.offer(job, false);
+    }
+
+    fn offer(&'static self, job: impl FnOnce() + Send + 'static, may_wait: bool) {
         if crate::is_simulated() {
             return job();
         }
         let mut line = self.line();
         let has_idle_thread = line.idle_threads > line.jobs.len();
-        if !has_idle_thread && line.threads < worth_having(self.threads_max) {
-            line.threads += usize::from(start(self.name, || self.work()).is_ok());
-        }
-        if line.threads == 0 {
+        let has_new_thread = !has_idle_thread
+            && line.threads < worth_having(self.threads_max)
+            && start(self.name, || self.work()).is_ok();
+        line.threads += usize::from(has_new_thread);
+        if !(has_idle_thread || has_new_thread || may_wait && line.threads > 0) {
             drop(line);
             return job();
         }

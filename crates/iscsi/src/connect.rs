@@ -13,6 +13,7 @@ use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 
+use crate::bulk::Readers;
 use crate::choice::Rule;
 use crate::disk::{Initiator, Owned, Shared};
 use crate::login::{self, Link, Portal, TargetPort};
@@ -50,6 +51,18 @@ pub struct Options {
     pub paths: u8,
     /// How long to wait for a silent portal of the URL, in case it leads to another LUN than the others.
     pub portal_patience: Duration,
+    /// The most further sessions to have for [`read_data`](allmend_device::Device::read_data), while there is much to read.
+    // With them and the next, one mount moves several times as much. Off, since only a mount has streams; it turns them on. See
+    // `journal/decisions/threads-for-bytes.md`.
+    pub read_sessions: usize,
+    /// Whether another thread sends large writes, while there are many.
+    pub pumps_writes: bool,
+}
+
+impl Options {
+    pub(crate) fn has_fresh_name(&self) -> bool {
+        self.initiator_name.starts_with(FRESH_NAME_PREFIX)
+    }
 }
 
 impl Default for Options {
@@ -64,6 +77,8 @@ impl Default for Options {
             command_timeout: Duration::from_secs(180),
             paths: 2,
             portal_patience: STRAGGLER_TIMEOUT,
+            read_sessions: 0,
+            pumps_writes: false,
         }
     }
 }
@@ -102,7 +117,9 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
     };
     let unit = timeout(PROBE_TIMEOUT, open).await.map_err(|_| failed(&MUTE))?;
     let unit = unit.map_err(|error| failed(&error))?;
-    if unit.fences_by_name && !options.initiator_name.starts_with(FRESH_NAME_PREFIX) {
+    // LIO also keeps unit attentions by name, so a reader could take one that the node must hear.
+    let must_be_alone = unit.fences_by_name && !options.has_fresh_name();
+    if must_be_alone {
         tracing::warn!(
             "this disk is Linux's LIO, which lets a fenced session write once another of the same name \
              registers; never use a name twice, or leave out --initiator-name"
@@ -116,6 +133,7 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
             key: Cell::new(None),
             complaints: Default::default(),
             flush_lacks_room: Default::default(),
+            readers: Readers::new(if must_be_alone { 0 } else { options.read_sessions }),
         }),
         urgent: false,
     }))

@@ -16,6 +16,7 @@ use async_trait::async_trait;
 use bytes::Bytes;
 use tokio::sync::Notify;
 
+use crate::bulk::Readers;
 use crate::probe::{Durability, Unit};
 use crate::queue::{Lane, Reply, Request};
 use crate::session::Session;
@@ -50,6 +51,7 @@ pub(crate) struct Shared {
     pub complaints: RefCell<BTreeMap<(u64, usize), Instant>>,
     /// Signalled each time that a flush waits for room.
     pub flush_lacks_room: Notify,
+    pub readers: Rc<Readers>,
 }
 
 /// Closes the session when dropped, which ends its tasks.
@@ -105,31 +107,30 @@ impl Device for Initiator {
     fn stats(&self) -> Stats {
         let session = &self.shared.session.0;
         let paths = session.paths.borrow().iter().map(|path| path.status(session)).collect();
-        Stats { paths, ..session.stats.borrow().clone() }
+        Stats { paths, read_sessions: self.shared.readers.count() as u64, ..session.stats.borrow().clone() }
     }
 
     async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
         self.check_range(offset, len as u64)?;
         let _step = Waiting::on(Step::DiskRead);
-        let step = self.shared.unit.transfer_bytes_max;
-        let part = |start: usize| {
-            let bytes = step.min(len - start);
-            self.count(|stats| {
-                stats.reads += 1;
-                stats.read_bytes += bytes as u64;
-            });
-            let cdb =
-                Cdb::on_sectors(op::READ_16, 0, (offset + start as u64) / SECTOR, bytes as u64 / SECTOR);
-            self.submit(Request::reading(cdb, bytes))
-        };
-        let data = match len {
-            1.. if len <= step => part(0).await.result,
-            _ => all((0..len).step_by(step).map(part)).await.map(|parts| parts.concat().into()),
-        };
+        self.count_read(len);
+        let data = read_parts(self.parts_of_read(offset, len).map(|part| self.submit(part))).await;
         let data = data.map_err(|error| self.complain_of_read(offset, len, error))?;
         if data.len() != len {
             return Err(Error::Protocol(format!("a read of {len} bytes returned {}", data.len())));
         }
+        Ok(data)
+    }
+
+    async fn read_data(&self, offset: u64, len: usize) -> Result<Bytes> {
+        self.check_range(offset, len as u64)?;
+        let (Shared { readers, session, .. }, step) = (&*self.shared, Waiting::on(Step::DiskRead));
+        let Some(data) = readers.read(&session.0, len, self.parts_of_read(offset, len)).await else {
+            drop(step);
+            return self.read(offset, len).await;
+        };
+        self.count_read(len);
+        self.count(|stats| stats.read_bytes_aside += len as u64);
         Ok(data)
     }
 
@@ -224,6 +225,21 @@ impl Device for Initiator {
 }
 
 impl Initiator {
+    fn parts_of_read(&self, offset: u64, len: usize) -> impl Iterator<Item = Request> {
+        let step = self.shared.unit.transfer_bytes_max;
+        (0..len).step_by(step).map(move |start| {
+            let (first, bytes) = ((offset + start as u64) / SECTOR, step.min(len - start));
+            Request::reading(Cdb::on_sectors(op::READ_16, 0, first, bytes as u64 / SECTOR), bytes)
+        })
+    }
+
+    fn count_read(&self, len: usize) {
+        self.count(|stats| {
+            stats.reads += len.div_ceil(self.shared.unit.transfer_bytes_max) as u64;
+            stats.read_bytes += len as u64;
+        });
+    }
+
     /// Logs a read that the disk has failed, and has the error say where.
     fn complain_of_read(&self, offset: u64, len: usize, error: Error) -> Error {
         let Error::Medium(cause) = error else { return error };
@@ -287,6 +303,16 @@ impl Initiator {
             return Ok(());
         }
         Err(Error::Invalid(format!("{len} bytes at {offset} are not whole sectors within the disk")))
+    }
+}
+
+/// The bytes of all the `parts` of a read. Those of a single one are not copied.
+pub(crate) async fn read_parts(
+    mut parts: impl Iterator<Item = impl Future<Output = Reply>>,
+) -> Result<Bytes> {
+    match (parts.next(), parts.next()) {
+        (Some(only), None) => only.await.result,
+        (first, second) => Ok(all(first.into_iter().chain(second).chain(parts)).await?.concat().into()),
     }
 }
 

@@ -17,10 +17,12 @@
 //! drain_mark          telling fencers that this node waits for a write on a lost path
 //! suspects            guessing the same of a node that does not tell
 //! connection, queue   one TCP stream, and whose turn it is there
+//! bulk                threads for file data: further sessions that only read, and a pump for writes
 //! ```
 
 mod alua;
 mod aside;
+mod bulk;
 mod choice;
 mod connect;
 mod connection;

@@ -115,6 +115,18 @@ impl Portal {
         Portal { isid, options: Options { initiator_name, ..twin.options }, ..twin }
     }
 
+    /// The same portal, for the reader with this `number`. That has a name of its own too, unless the name was given.
+    pub fn for_reader(&self, number: u8) -> Portal {
+        let name = &self.options.initiator_name;
+        let name = if self.options.has_fresh_name() { format!("{name}.reader") } else { name.clone() };
+        let portal = self.posing_as(name, self.isid ^ (1 + u64::from(number)));
+        Portal { wants_secret: self.wants_secret.clone(), ..portal }
+    }
+
+    pub fn pumps_writes(&self) -> bool {
+        self.options.pumps_writes
+    }
+
     pub fn isid(&self) -> u64 {
         self.isid
     }

@@ -1,6 +1,6 @@
 //! One connection, from its login to its last write: numbering, collecting data, and answering.
 //!
-//! It runs on one thread and hands nothing off: a command that meets no fault and no slow sync is received,
+//! It runs on one thread and hands off only the landing of large writes: a command that meets no fault and no slow sync is received,
 //! carried out and answered in one turn. What an initiator can make it hold is bounded, and whatever the
 //! initiator does wrong ends this connection only.
 

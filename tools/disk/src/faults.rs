@@ -106,6 +106,10 @@ pub struct Faults {
     pub sector_bytes: u32,
     /// There is room for this many registrations.
     pub registrations_max: u32,
+    /// A login is refused for lack of resources while so many other sessions are connected.
+    pub sessions_max: u32,
+    /// A session that may not write may not read either.
+    pub bars_strangers: bool,
     /// The disk names a vendor that no node knows, and answers PREEMPT AND ABORT without waiting for any write.
     // Off, since each failover then costs resets. Turn it on to test the proofs of a fence on a disk that nodes do not
     // know. See `journal/decisions/proving-a-fence.md`, for the next two as well.
@@ -194,6 +198,8 @@ impl Default for Faults {
             aborted_command_rate: 0.0,
             sector_bytes: SECTOR as u32,
             registrations_max: crate::reservations::REGISTRATIONS_MAX,
+            sessions_max: u32::MAX,
+            bars_strangers: false,
             preempts_without_waiting: false,
             refuses_takeovers: false,
             declares_volatile_cache: false,

@@ -143,6 +143,9 @@ impl Login<'_> {
             {
                 return Err(Refusal(0x0202, "a login under another initiator's name"));
             }
+            if port.as_ref().is_some_and(|port| !self.target.has_room_for(port, self.faults.sessions_max)) {
+                return Err(Refusal(0x0302, "a login beyond the most sessions"));
+            }
             answer.push("TargetPortalGroupTag", controller::portal_group(self.controller, &self.faults));
             if self.target.is_private {
                 answer.push("TargetAlias", chap::PRIVATE_ALIAS);

@@ -6,8 +6,8 @@
 //! costs its writes one uncontended lock.
 
 use std::net::SocketAddr;
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64, Ordering::SeqCst};
+use std::sync::{Mutex, RwLock};
 
 use allmend_iscsi::wire::scsi::{Sense, sense_key};
 use tokio::sync::oneshot;
@@ -25,7 +25,7 @@ pub(crate) struct Nexus {
     pub key: AtomicU64,
     /// The one that it had before that.
     pub older_key: AtomicU64,
-    gate: Mutex<()>,
+    gate: RwLock<()>,
     /// The [`Access`] that the reservation leaves it.
     access: AtomicU8,
     /// Counts its logins.
@@ -43,6 +43,12 @@ struct Connected {
     hang_up: Option<oneshot::Sender<()>>,
 }
 
+impl Connected {
+    fn is_open(&self) -> bool {
+        self.hang_up.as_ref().is_some_and(|hang_up| !hang_up.is_closed())
+    }
+}
+
 /// A command's claim to go on. It lapses at the port's next login or abort.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Ticket {
@@ -57,7 +63,7 @@ impl Nexus {
             tally: Tally::default(),
             key: AtomicU64::new(key),
             older_key: AtomicU64::new(0),
-            gate: Mutex::default(),
+            gate: RwLock::default(),
             access: AtomicU8::new(access as u8),
             session: AtomicU64::new(0),
             aborts: AtomicU64::new(0),
@@ -82,10 +88,14 @@ impl Nexus {
     }
 
     pub fn belongs_to_another_than(&self, peer: SocketAddr) -> bool {
-        held(self.connection.lock()).as_ref().is_some_and(|last| {
-            let is_connected = last.hang_up.as_ref().is_some_and(|hang_up| !hang_up.is_closed());
-            last.peer.ip() != peer.ip() || (peer.ip().is_loopback() && is_connected)
-        })
+        let connection = held(self.connection.lock());
+        connection
+            .as_ref()
+            .is_some_and(|last| last.peer.ip() != peer.ip() || (peer.ip().is_loopback() && last.is_open()))
+    }
+
+    pub fn is_connected(&self) -> bool {
+        held(self.connection.lock()).as_ref().is_some_and(Connected::is_open)
     }
 
     pub fn hang_up(&self) {
@@ -111,7 +121,7 @@ impl Nexus {
 
     /// Makes a change to the medium, if the port still may.
     pub fn land<T>(&self, ticket: Ticket, change: impl FnOnce() -> std::io::Result<T>) -> Result<T, Failure> {
-        let _gate = held(self.gate.lock());
+        let _gate = held(self.gate.read());
         self.check(ticket, Access::Write)?;
         self.tally.admitted.add(1);
         change().map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))
@@ -130,9 +140,9 @@ impl Nexus {
         self.drain();
     }
 
-    /// Waits for a change that is landing just now.
+    /// Waits for the changes that are landing just now.
     fn drain(&self) {
-        drop(held(self.gate.lock()));
+        drop(held(self.gate.write()));
     }
 
     pub fn raise_attention(&self, sense: Sense) {
@@ -151,13 +161,12 @@ impl Nexus {
 
     pub fn report(&self, registered: bool) -> InitiatorReport {
         let connection = held(self.connection.lock());
-        let hang_up = connection.as_ref().and_then(|connected| connected.hang_up.as_ref());
         InitiatorReport {
             name: self.port.name.clone(),
             isid: self.port.isid,
             controller: self.port.controller,
             address: connection.as_ref().map(|connected| connected.peer.to_string()).unwrap_or_default(),
-            connected: hang_up.is_some_and(|hang_up| !hang_up.is_closed()),
+            connected: connection.as_ref().is_some_and(Connected::is_open),
             key: self.key.load(SeqCst),
             registered,
             counters: self.tally.read(),

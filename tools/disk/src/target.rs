@@ -132,6 +132,12 @@ impl Target {
         held(self.ports.lock()).nexuses.get(port).is_some_and(|nexus| nexus.belongs_to_another_than(peer))
     }
 
+    pub fn has_room_for(&self, port: &Port, sessions_max: u32) -> bool {
+        let nexuses = &held(self.ports.lock()).nexuses;
+        let others = nexuses.values().filter(|nexus| nexus.port != *port && nexus.is_connected());
+        nexuses.len() < sessions_max as usize || others.count() < sessions_max as usize
+    }
+
     pub fn nexuses(&self) -> Vec<Arc<Nexus>> {
         held(self.ports.lock()).nexuses.values().cloned().collect()
     }

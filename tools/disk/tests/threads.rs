@@ -3,6 +3,7 @@
 use std::os::unix::fs::MetadataExt;
 use std::sync::mpsc;
 use std::thread;
+use std::time::Duration;
 
 use allmend_disk::control::Control;
 use allmend_disk::{Faults, Server, Settings};
@@ -98,6 +99,65 @@ fn a_writer_stopped_with_writes_in_flight_changes_no_byte_once_fenced_1000_times
     });
     let total = server.report().total;
     assert!(total.aborted > 100 && total.torn_writes > 100, "few writes were in flight: {total:?}");
+}
+
+/// Only the writer's event loop stops, so its pump goes on. That leaves writes in every stage: waiting for their turn, with
+/// the pump, half sent, in the sockets, with the disk's movers, and half landed.
+#[test]
+fn a_writer_whose_pump_runs_on_changes_no_byte_once_fenced() {
+    const WRITES: u64 = 12;
+    const WRITE_BYTES: usize = 1 << 20;
+    let (server, _dir) = in_memory();
+    let victim = async |url: Url, round: u64, stopped: mpsc::Sender<()>, resumed: mpsc::Receiver<()>| {
+        let options = Options { pumps_writes: true, ..Options::default() };
+        let disk = allmend_iscsi::connect(&url, options).await.unwrap();
+        disk.register(round).await.unwrap();
+        disk.rely_on_reservation();
+        let write = |index| {
+            disk.write(index * WRITE_BYTES as u64, vec![allmend_env::random() as u8; WRITE_BYTES].into())
+        };
+        let lane = async |index| {
+            while write(index).await.inspect_err(|error| assert_eq!(*error, Error::Fenced)).is_ok() {}
+        };
+        let stop = async {
+            while disk.stats().writes < 3 * WRITES + round % 7 || !has_pump() {
+                allmend_env::sleep(Duration::from_millis(1)).await;
+            }
+            stopped.send(()).unwrap();
+            resumed.recv().unwrap();
+        };
+        futures::future::join(join_all((0..WRITES).map(lane)), stop).await;
+    };
+    block_on(async {
+        let fencer = connect(&server).await;
+        fencer.register(u64::MAX).await.unwrap();
+        fencer.reserve().await.unwrap();
+        for round in 1..=60 {
+            server.set_faults(Faults { jitter_us: round as u32 % 2 * 5000, ..Faults::default() });
+            let ((stopped, has_stopped), (resume, resumed)) = (mpsc::channel(), mpsc::channel());
+            let url = server.url();
+            let writer = thread::spawn(move || block_on(victim(url, round, stopped, resumed)));
+            has_stopped.recv().unwrap();
+            assert_eq!(fencer.preempt_and_abort(round).await, Ok(Preempt::Done));
+            let fenced = fencer.read(0, WRITES as usize * WRITE_BYTES).await.unwrap();
+            if round % 30 == 0 {
+                // Long enough for the writer to know that it has been paused.
+                thread::sleep(Duration::from_millis(2100));
+            }
+            resume.send(()).unwrap();
+            writer.join().unwrap();
+            assert!(fencer.read(0, fenced.len()).await.unwrap() == fenced, "round {round}");
+        }
+    });
+    let total = server.report().total;
+    assert!(total.aborted + total.conflicts > 60, "few writes were in flight: {total:?}");
+}
+
+/// Whether this process has a pump, or is not to have one.
+fn has_pump() -> bool {
+    let mut threads = std::fs::read_dir("/proc/self/task").unwrap().flatten();
+    allmend_env::threads::worth_having(1) == 0
+        || threads.any(|it| std::fs::read(it.path().join("comm")).is_ok_and(|name| name == b"write disk\n"))
 }
 
 #[test]

@@ -10,8 +10,9 @@ use allmend_iscsi::SECTOR_BYTES;
 use allmend_iscsi::wire::framing::SEGMENT_BYTES_MAX;
 use allmend_iscsi::wire::number;
 use allmend_iscsi::wire::scsi::{FUA, Sense, op};
+use bytes::Bytes;
 
-use super::{Done, Failure, Outcome, Task, pause};
+use super::{Done, Failure, Outcome, Task, movers, pause};
 use crate::SECTOR;
 use crate::faults::Halves;
 use crate::medium::{Depth, Medium};
@@ -27,7 +28,8 @@ const TORN_READ_GAP_US: u64 = 1000;
 
 impl Task {
     pub(super) async fn read(&self) -> Outcome {
-        let range = self.transfer_range(Access::Read)?;
+        let range =
+            self.transfer_range(if self.faults.bars_strangers { Access::Write } else { Access::Read })?;
         let (faults, dice, tally) = (&self.faults, &self.session.dice, self.tally());
         // Some of the delay comes afterwards, so that an answer can be out of date when it arrives.
         let delay = self.delay(&range);
@@ -62,10 +64,10 @@ impl Task {
         Ok(Done::giving(data, u64::MAX))
     }
 
-    pub(super) async fn write(&self, data: &[u8]) -> Outcome {
+    pub(super) async fn write(&self, data: Bytes) -> Outcome {
         let range = self.transfer_range(Access::Write)?;
         let wanted_bytes = (range.end - range.start) as usize;
-        let data = whole_sectors(data, wanted_bytes);
+        let data = &data.slice_ref(whole_sectors(&data, wanted_bytes));
         if self.fails_writing(&range) {
             self.tear(data);
             return Err(Sense::WRITE_ERROR.into());
@@ -76,15 +78,18 @@ impl Task {
             && (!delay.is_zero() || dice.chance(SPLIT_RATE))
         {
             let Halves { first, second } = dice.halve(data.len());
-            self.land(range.start, data, &first)?;
+            self.land_aside(range.start, data, &first).await?;
             if delay.is_zero() {
                 allmend_env::yield_now().await;
             }
-            let rest = self.hold(delay).await.and_then(|()| self.land(range.start, data, &second));
-            rest.inspect_err(|_| self.tally().torn_writes.add(1))?;
+            let rest = async {
+                self.hold(delay).await?;
+                self.land_aside(range.start, data, &second).await
+            };
+            rest.await.inspect_err(|_| self.tally().torn_writes.add(1))?;
         } else {
             self.hold(delay).await?;
-            self.land(range.start, data, std::slice::from_ref(&(0..data.len())))?;
+            self.land_aside(range.start, data, std::slice::from_ref(&(0..data.len()))).await?;
         }
         self.tally().writes.add(1);
         self.tally().written_bytes.add(data.len() as u64);
@@ -244,6 +249,18 @@ impl Task {
         let changed = accepted.land(change).ok_or(Failure::Aborted)?;
         self.tally().admitted.add(1);
         changed.map_err(|error| Failure::host(&error, Sense::WRITE_ERROR))
+    }
+
+    /// [`Self::land`], on another thread if the write is large and meets no fault there.
+    async fn land_aside(&self, offset: u64, data: &Bytes, runs: &[Range<usize>]) -> Result<(), Failure> {
+        if data.len() < movers::BYTES_MIN || self.faults.write_cache_us > 0 || self.accepted.get().is_some() {
+            return self.land(offset, data, runs);
+        }
+        let (target, nexus, ticket) = (self.session.target.clone(), self.session.nexus.clone(), self.ticket);
+        let (data, runs) = (data.clone(), runs.to_vec());
+        let write =
+            move |run: Range<usize>| target.medium.write(offset + run.start as u64, &data[run], Depth::Store);
+        Box::pin(movers::run(move || nexus.land(ticket, || runs.into_iter().try_for_each(write)))).await
     }
 
     /// Lands runs of a write's data. With the cache on, some of their sectors reach only the cache.

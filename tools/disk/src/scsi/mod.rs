@@ -2,6 +2,7 @@
 
 mod blocks;
 mod describe;
+mod movers;
 mod reserve;
 
 use std::cell::{Cell, OnceCell, RefCell};
@@ -216,7 +217,7 @@ impl Task {
         controllers[controller].state().admit(cdb)?;
         match (cdb.op(), cdb.action()) {
             (op::READ_10 | op::READ_16, _) => self.read().await,
-            (op::WRITE_10 | op::WRITE_16, _) => self.write(&data).await,
+            (op::WRITE_10 | op::WRITE_16, _) => self.write(data).await,
             (op::COMPARE_AND_WRITE, _) => self.compare_and_write(&data).await,
             (op::SYNCHRONIZE_CACHE_10 | op::SYNCHRONIZE_CACHE_16, _) => self.flush().await,
             (op::UNMAP, _) => self.unmap(&data).await,
