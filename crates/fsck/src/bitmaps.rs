@@ -13,7 +13,7 @@ use crate::volume::{Fault, Fetched, RUN_BLOCKS_MAX, Volume, expect};
 use crate::{Problem, Result, Subject};
 
 /// How many groups are read side by side. Each may take up to 8 MiB.
-const GROUPS_IN_FLIGHT: usize = 16;
+const GROUPS_IN_FLIGHT: usize = 4;
 
 /// A group as the disk has it.
 pub(crate) struct Group {
@@ -61,13 +61,21 @@ pub(crate) struct Comparison {
     pub findings: Findings,
     /// Blocks that nothing claims and that are not known to be free. Lost inodes can only be here.
     pub unexplained: Vec<Extent>,
+    /// The blocks whose bitmaps are of no use.
+    pub doubtful: Vec<Extent>,
 }
 
-/// Holds all groups against `claimed`, which is a union of claims.
-pub(crate) async fn compare(volume: &Volume, claimed: &[Extent]) -> Result<Comparison> {
+/// Holds all groups against `claimed`, which is a union of claims and has all that lie in the union `known`. Shows
+/// `on_taken` every run of taken blocks.
+pub(crate) async fn compare(
+    volume: &Volume,
+    claimed: &[Extent],
+    known: &[Extent],
+    mut on_taken: impl FnMut(Extent),
+) -> Result<Comparison> {
     let mut comparison = Comparison::default();
     let visit = async |group| {
-        comparison.add_group(&volume.superblock, claimed, &group);
+        comparison.add_group(&volume.superblock, claimed, known, &group, &mut on_taken);
         Ok(())
     };
     for_each_group(volume, claimed, visit).await?;
@@ -75,7 +83,14 @@ pub(crate) async fn compare(volume: &Volume, claimed: &[Extent]) -> Result<Compa
 }
 
 impl Comparison {
-    fn add_group(&mut self, superblock: &Superblock, claimed: &[Extent], group: &Group) {
+    fn add_group(
+        &mut self,
+        superblock: &Superblock,
+        claimed: &[Extent],
+        known: &[Extent],
+        group: &Group,
+        on_taken: &mut impl FnMut(Extent),
+    ) {
         let subject = Subject::Group(group.id);
         let counted = |index: usize| Some(group.header.as_ref().ok()?.group().taken[index].get());
         if let Err(fault) = &group.header {
@@ -88,9 +103,14 @@ impl Comparison {
         for (index, bitmap) in &group.bitmaps {
             let (addr, space) =
                 (superblock.bitmap(group.id, *index), superblock.bitmap_space(group.id, *index));
+            if bitmap.is_err() {
+                self.doubtful.push(space);
+            }
             match bitmap {
                 Ok(bitmap) => {
-                    let set = self.add_bitmap(bitmap, space, claimed);
+                    self.add_bitmap(bitmap, space, claimed, known);
+                    let taken = runs(bitmap, space, space, true).inspect(|run| on_taken(*run));
+                    let set: u64 = taken.map(|run| run.blocks).sum();
                     if let Some(counted) = counted(*index).filter(|counted| u64::from(*counted) != set) {
                         let detail = format_args!("bitmap {addr} has {set} bits set, counted as {counted}");
                         self.findings.note(Problem::GroupCount, subject, detail);
@@ -117,28 +137,16 @@ impl Comparison {
         }
     }
 
-    /// Notes where one bitmap and the claims differ. Returns how many blocks of `space` it has as taken.
-    fn add_bitmap(&mut self, bitmap: &Block, space: Extent, claimed: &[Extent]) -> u64 {
-        let runs = |extent: Extent, taken| {
-            let bits = extent.start.0 - space.start.0..extent.end().0 - space.start.0;
-            bitmap
-                .bit_runs(bits, taken)
-                .map(|run| Extent::between(space.start + run.start, space.start + run.end))
-        };
-        let mut set = 0;
-        for extent in within(claimed, space) {
-            set += extent.blocks;
-            for free in runs(extent, false) {
-                set -= free.blocks;
-                self.marked_free(free);
-            }
+    /// Notes where the bitmap of `space` and the claims differ.
+    fn add_bitmap(&mut self, bitmap: &Block, space: Extent, claimed: &[Extent], known: &[Extent]) {
+        for free in within(claimed, space).flat_map(|extent| runs(bitmap, space, extent, false)) {
+            self.marked_free(free);
         }
-        for leaked in gaps(claimed, space).flat_map(|gap| runs(gap, true)) {
-            set += leaked.blocks;
+        let unclaimed = within(known, space).flat_map(|part| gaps(claimed, part));
+        for leaked in unclaimed.flat_map(|gap| runs(bitmap, space, gap, true)) {
             self.findings.note(Problem::Leaked, Subject::Blocks(leaked), "taken, and in no file or pool");
             self.unexplained.push(leaked);
         }
-        set
     }
 
     fn marked_free(&mut self, extent: Extent) {
@@ -148,4 +156,12 @@ impl Comparison {
             "in a file or a pool, and marked free",
         );
     }
+}
+
+/// The runs within `part` that the bitmap of `space` has as `taken`, or as not taken.
+fn runs(bitmap: &Block, space: Extent, part: Extent, taken: bool) -> impl Iterator<Item = Extent> {
+    let bits = part.start.0 - space.start.0..part.end().0 - space.start.0;
+    bitmap
+        .bit_runs(bits, taken)
+        .map(move |run| Extent::between(space.start + run.start, space.start + run.end))
 }

@@ -1,4 +1,4 @@
-//! The walk over all files, and the few bytes that it remembers of each.
+//! The walk over all files that the `sieve` has not dealt with, and the few bytes that it remembers of each.
 //!
 //! It goes in waves: all inodes that are known and unread are sorted by address and read in merged
 //! runs, and the directories among them make the next wave. Every inode is read once, so loops cost
@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use crate::claims::{Claim, Claimant};
 use crate::contents::{Contents, Item};
 use crate::finding::Findings;
+use crate::sieve::Sifted;
 use crate::volume::{Fault, Fetched, READS_IN_FLIGHT, Volume, expect, runs};
 use crate::{Problem, Result, tree};
 
@@ -75,6 +76,10 @@ pub(crate) struct Census {
     /// The files that a repair must rewrite.
     pub flawed: BTreeSet<FileNumber>,
     pub findings: Findings,
+    /// The files that are left out, since the sieve has found them plain.
+    pub sifted: Sifted,
+    /// For each directory that names such files, how many of them are directories.
+    pub sifted_subdirectories: FxHashMap<FileNumber, u32>,
 }
 
 impl Census {
@@ -193,6 +198,10 @@ impl Census {
         match item {
             Item::Node(addr) => self.claims.push(Claim::new(addr.into(), Claimant::Metadata(owner))),
             Item::Mapping(mapping) => self.claims.push(Claim::new(mapping.extent, Claimant::Data(owner))),
+            Item::Entry(entry, _) if self.sifted.has_counted(self[owner].id, entry.file) => {
+                let count = self.sifted_subdirectories.entry(owner).or_default();
+                *count = count.saturating_add((entry.kind == FileKind::Directory).into());
+            }
             Item::Entry(entry, key) => {
                 let file = self.enrol(entry.file);
                 self.names.push(Name {

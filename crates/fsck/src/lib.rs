@@ -3,8 +3,8 @@
 //! It shares no code with `allmend-fs`, so a mistake there is not repeated here. It empties the journals
 //! (`journals`) and takes a `survey`: the `ledgers`, a `census` of all files and their `contents`, the
 //! `namespace`, and everyone's `claims` against the `bitmaps`. A `repair` works from the survey. Whatever
-//! the disk holds, none of this panics or goes on for ever, and its memory is in proportion to the metadata
-//! that is really there.
+//! the disk holds, none of this panics or goes on for ever. A repair's memory is in proportion to the metadata
+//! that is really there. A mere check first passes the files through a `sieve`, so its memory goes by the damage.
 
 mod bad_sectors;
 mod bitmaps;
@@ -13,6 +13,7 @@ mod claims;
 mod contents;
 mod exclusive;
 mod finding;
+mod fingerprint;
 mod growth;
 mod inspect;
 mod journals;
@@ -24,6 +25,7 @@ mod paths;
 mod repair;
 mod report;
 mod salvage;
+mod sieve;
 mod superblock;
 mod survey;
 mod tree;
@@ -221,7 +223,10 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
 
 /// Surveys the files, repairs them if asked to, and fills in `report`.
 async fn walk(volume: &Volume, options: &Options, hazard: Hazard, report: &mut Report) -> Result<()> {
-    let mut survey = Survey::take(volume, options).await?;
+    let mut survey = match options.repair {
+        true => Survey::take(volume, options).await?,
+        false => Survey::take_of_damage(volume, options).await?,
+    };
     report.found.absorb(paths::findings_with_paths(volume, &survey).await?);
     if options.repair {
         report.remaining = Some(Findings::default());

@@ -32,6 +32,9 @@ impl Namespace {
         if let Some(&fault) = census.missing.get(&FileNumber::ROOT) {
             census.blame(FileNumber::ROOT, Problem::BadBlock, format_args!("the root directory: {fault}"));
         }
+        for (directory, subdirectories) in &census.sifted_subdirectories {
+            namespace.links[directory.index()] = subdirectories.saturating_add(2);
+        }
         resolve_prepared_links(census);
         let mut of_directories = Vec::new();
         for name in std::mem::take(&mut census.names) {

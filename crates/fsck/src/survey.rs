@@ -6,12 +6,18 @@ use allmend_format::inode::FileKind;
 use allmend_format::{Block, BlockKind, Extent};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::bitmaps::Comparison;
 use crate::census::Census;
 use crate::claims::{Claimant, Contested};
+use crate::fingerprint::{Cells, Residue};
 use crate::ledgers::Totals;
 use crate::namespace::Namespace;
+use crate::sieve::Sifted;
 use crate::volume::{READS_IN_FLIGHT, Volume, pieces};
 use crate::{Options, Problem, Result, Stage, Subject, Usage, bitmaps, ledgers};
+
+/// Damage takes two walks, or three if it has lost files. More are needed only if the disk keeps changing its answers.
+const SIFTINGS_MAX: u32 = 6;
 
 /// All that a walk learnt, which is all that a repair needs.
 pub(crate) struct Survey {
@@ -30,20 +36,51 @@ impl Survey {
     /// A walk that also visits the files which `census` has enrolled.
     pub async fn take_from(mut census: Census, volume: &Volume, options: &Options) -> Result<Self> {
         let totals = ledgers::read_all(volume, &mut census).await?;
+        let on_read = files_counter(options, totals);
+        let survey =
+            Self::complete(census, totals, &mut Cells::all_suspect(), volume, options, &on_read).await?;
+        Ok(survey.expect("no further cell can become suspect"))
+    }
 
-        let read = Cell::new(0);
-        let on_read = |files| {
-            read.set(read.get() + files);
-            options.tell(Stage::Files, read.get(), totals.files.max(0) as u64);
-        };
-        census.read_all(volume, &on_read).await?;
-
-        options.tell(Stage::Space, 0, 1);
-        let mut comparison = bitmaps::compare(volume, &census.claimed()).await?;
-        if enrol_lost(volume, &mut census, &comparison.unexplained, options).await? {
-            census.read_all(volume, &on_read).await?;
-            comparison = bitmaps::compare(volume, &census.claimed()).await?;
+    /// Finds the same damage, but remembers only the files that may have a part in it. It will not do for a repair.
+    ///
+    /// A sound volume is walked once. Each further walk looks closely at the cells whose sums did not come out.
+    pub async fn take_of_damage(volume: &Volume, options: &Options) -> Result<Self> {
+        let mut cells = Cells::of(&volume.superblock);
+        for _ in 0..SIFTINGS_MAX {
+            let mut census = Census::with_root(&volume.superblock);
+            let totals = ledgers::read_all(volume, &mut census).await?;
+            let on_read = files_counter(options, totals);
+            let listed = census.all().map(|(_, file)| file.id).collect();
+            census.sifted = Sifted::take(volume, &cells, listed, &on_read).await?;
+            if let Some(survey) =
+                Self::complete(census, totals, &mut cells, volume, options, &on_read).await?
+            {
+                return Ok(survey);
+            }
         }
+        Self::take(volume, options).await
+    }
+
+    /// `None` if more of the `cells` have become suspect, so that `census` lacks files which matter.
+    async fn complete(
+        mut census: Census,
+        totals: Totals,
+        cells: &mut Cells,
+        volume: &Volume,
+        options: &Options,
+        on_read: &impl Fn(u64),
+    ) -> Result<Option<Self>> {
+        census.read_all(volume, on_read).await?;
+        options.tell(Stage::Space, 0, 1);
+        let mut comparison = compare_space(volume, &mut census, cells).await?;
+        if let Some(Comparison { unexplained, .. }) = &comparison
+            && enrol_lost(volume, &mut census, unexplained, options).await?
+        {
+            census.read_all(volume, on_read).await?;
+            comparison = compare_space(volume, &mut census, cells).await?;
+        }
+        let Some(comparison) = comparison else { return Ok(None) };
 
         let contested = census.settle_rivals();
         let namespace = Namespace::judge(&mut census);
@@ -57,8 +94,31 @@ impl Survey {
             );
             census.findings.note(Problem::Totals, Subject::Volume, detail);
         }
-        Ok(Self { census, namespace, contested, usage })
+        Ok(Some(Self { census, namespace, contested, usage }))
     }
+}
+
+/// Tells of the progress of one walk, when it is given the number of files that have just been read.
+fn files_counter(options: &Options, totals: Totals) -> impl Fn(u64) {
+    let read = Cell::new(0);
+    move |files| {
+        read.set(read.get() + files);
+        options.tell(Stage::Files, read.get(), totals.files.max(0) as u64);
+    }
+}
+
+/// Holds the claims against the bitmaps: block by block in the suspect `cells`, and by their sums in the others.
+/// `None` if that makes more of them suspect.
+async fn compare_space(
+    volume: &Volume,
+    census: &mut Census,
+    cells: &mut Cells,
+) -> Result<Option<Comparison>> {
+    let mut sums = census.sifted.sums.clone();
+    census.claims.iter().for_each(|claim| _ = cells.add(&mut sums, claim.extent(), Residue::ONE));
+    let subtract = |taken| _ = cells.add(&mut sums, taken, -Residue::ONE);
+    let comparison = bitmaps::compare(volume, &census.claimed(), &cells.suspects(), subtract).await?;
+    Ok((!cells.suspect(&sums, &comparison.doubtful)).then_some(comparison))
 }
 
 impl Usage {
@@ -94,7 +154,13 @@ async fn enrol_lost(
 }
 
 fn add_up(volume: &Volume, census: &Census) -> Usage {
-    let mut usage = Usage { space_blocks: volume.superblock.space_blocks(), ..Usage::default() };
+    let mut usage = Usage {
+        files: census.sifted.files.get(),
+        directories: census.sifted.directories.get(),
+        used_blocks: census.sifted.blocks.get(),
+        space_blocks: volume.superblock.space_blocks(),
+        ..Usage::default()
+    };
     for (_, file, kind) in census.existing().filter(|(_, file, _)| file.id != volume.superblock.root()) {
         usage.files += 1;
         usage.directories += u64::from(kind == FileKind::Directory);
@@ -111,4 +177,31 @@ fn add_up(volume: &Volume, census: &Census) -> Usage {
         }
     }
     usage
+}
+
+#[cfg(test)]
+mod tests {
+    use allmend_specimen::{Image, Specimen};
+
+    use super::*;
+
+    /// How many files a check remembers, and how many it counts.
+    fn remembered_after(plant: impl FnOnce(&Specimen)) -> (usize, u64) {
+        Specimen::with(Image::unmounted(), 0, async |specimen| {
+            plant(specimen);
+            let volume = Volume::new(&specimen.connect().await, specimen.superblock(), Default::default());
+            let survey = Survey::take_of_damage(&volume, &Options::default()).await.unwrap();
+            (survey.census.len(), survey.usage.files)
+        })
+    }
+
+    #[test]
+    fn a_check_remembers_only_the_damage_and_the_way_to_it() {
+        let (remembered, files) = remembered_after(|_| {});
+        assert_eq!(remembered, 1);
+        let miscount = |specimen: &Specimen| {
+            specimen.edit(specimen.file("/frames/first").block(), |block| block.inode_mut().blocks += 1);
+        };
+        assert_eq!(remembered_after(miscount), (3, files));
+    }
 }

@@ -9,11 +9,16 @@ use std::ops::RangeInclusive;
 use allmend_format::node::Child;
 use allmend_format::{Block, BlockAddr, BlockKind};
 
-use crate::volume::{Fetched, Volume, expect};
+use crate::volume::{Fetched, RUN_BLOCKS_MAX, Volume, expect};
 use crate::{Problem, Result};
 
 /// What the walk tells.
 pub(crate) trait Visitor {
+    /// Whether the node that has `keys` is worth reading. The wanted keys must be one range.
+    fn wants(&self, _keys: &RangeInclusive<u64>) -> bool {
+        true
+    }
+
     /// A node below the root has been entered.
     fn node(&mut self, _addr: BlockAddr) {}
 
@@ -45,11 +50,17 @@ async fn descend(volume: &Volume, block: &Block, last_key: u64, visitor: &mut im
             visitor.flaw(Problem::BadBlock, format_args!("its tree points to block {}", child.addr()));
         }
     }
-    let fetched = volume.fetch(children.iter().map(|(child, _)| child.addr())).await?;
-    for ((child, keys), fetched) in children.into_iter().zip(fetched) {
-        if let Some(below) = admit(block, child, &keys, fetched, visitor) {
-            visitor.node(below.addr());
-            Box::pin(descend(volume, &below, *keys.end(), visitor)).await?;
+    children.retain(|(_, keys)| visitor.wants(keys));
+    for some in children.chunks(RUN_BLOCKS_MAX as usize) {
+        if !visitor.wants(&some[0].1) {
+            break;
+        }
+        let fetched = volume.fetch(some.iter().map(|(child, _)| child.addr())).await?;
+        for ((child, keys), fetched) in some.iter().zip(fetched) {
+            if let Some(below) = admit(block, *child, keys, fetched, visitor) {
+                visitor.node(below.addr());
+                Box::pin(descend(volume, &below, *keys.end(), visitor)).await?;
+            }
         }
     }
     Ok(())

@@ -9,7 +9,7 @@ use allmend_env::sim::set_time_limit;
 use allmend_format::Slot;
 use allmend_fs::{Error, VolumeError};
 use allmend_fsck::{Error as FsckError, Problem, Subject, Target, inspect};
-use allmend_specimen::{Image, Specimen, exercise};
+use allmend_specimen::{Image, Specimen, assert_agree, exercise};
 
 use crate::damage;
 
@@ -72,10 +72,12 @@ pub(crate) fn repair(input: &[u8]) {
             let _ = inspect(&disk, Target::Path(path.into()), &mut std::io::sink()).await;
         }
 
+        let checked = specimen.check().await;
         let report = match specimen.repair().await {
             Err(FsckError::NoSuperblock | FsckError::Superblock(_)) => return,
             report => report.expect("the repair runs"),
         };
+        assert_agree(&checked.expect("the check runs"), &report);
         assert!(report.is_sound(), "{report}");
 
         let fs = specimen.mount().await.unwrap_or_else(|error| panic!("{error}\nafter: {report}"));

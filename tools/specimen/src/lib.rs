@@ -6,13 +6,14 @@ mod image;
 mod populate;
 mod visit;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{Host, Sim};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, SECTOR_BYTES, Superblock};
 use allmend_fs::{Fs, VolumeError};
-use allmend_fsck::{Options, Report, Sectors};
+use allmend_fsck::{Options, Problem, Report, Sectors};
 use allmend_iscsi::Disk;
 pub use image::Image;
 pub use populate::write_file;
@@ -89,6 +90,25 @@ impl Specimen {
     /// Mounts it on the caller's host.
     pub async fn mount(&self) -> Result<Rc<Fs>, VolumeError> {
         mount(&self.disk).await
+    }
+}
+
+/// Panics unless a check has found the same as the repair that followed it, which remembers every file.
+#[track_caller]
+pub fn assert_agree(checked: &Report, repaired: &Report) {
+    // Of several names in a loop, either may be blamed, so the subjects of those are not compared.
+    let subjects = |report: &Report| {
+        let described = report.found.described.iter().filter(|it| it.problem != Problem::DirectoryLoop);
+        BTreeSet::from_iter(described.map(|it| (it.problem, it.subject.to_string())))
+    };
+    // A repair mends these before it looks at the files, and that can change them.
+    let comes_first = [Problem::Superblock, Problem::Slot, Problem::UnfinishedRepair];
+    if checked.walked && !comes_first.into_iter().any(|problem| checked.found.has(problem)) {
+        assert_eq!(checked.found.counts, repaired.found.counts, "{checked}\nand then: {repaired}");
+        if checked.found.described.len() as u64 == checked.found.total() {
+            assert_eq!(subjects(checked), subjects(repaired), "{checked}\nand then: {repaired}");
+        }
+        assert!(!checked.is_clean() || checked.usage == repaired.usage, "{checked}\nand then: {repaired}");
     }
 }
 

@@ -16,7 +16,7 @@ use allmend_format::inode::{FileKind, Inode};
 use allmend_format::item::DirEntry;
 use allmend_format::{Block, BlockAddr, FileId, Slot};
 use allmend_fsck::{Problem, Report};
-use allmend_specimen::{Image, Specimen, Tree, read_tree};
+use allmend_specimen::{Image, Specimen, Tree, assert_agree, read_tree};
 
 /// Damages the specimen, and requires that a check finds exactly `problems` and a repair mends them.
 /// Returns what a mount sees then.
@@ -34,6 +34,7 @@ fn mended_from(image: &'static Image, problems: &[Problem], plant: impl FnOnce(&
         assert!(!found.is_sound());
         let repaired = specimen.repair().await.unwrap();
         assert!(!repaired.is_clean() && repaired.is_sound(), "{repaired}");
+        assert_agree(&found, &repaired);
         contents(specimen).await
     })
 }
