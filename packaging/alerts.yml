@@ -33,6 +33,10 @@ groups:
         expr: increase(allmend_io_errors_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "Calls on {{ $labels.instance }} fail with I/O errors."}
+      - alert: AllmendScrubFoundDamage
+        expr: increase(allmend_scrub_findings_total[1d]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "A scrub on {{ $labels.instance }} has found damage."}
       - alert: AllmendDiskReconnecting
         expr: increase(allmend_disk_reconnects_total[10m]) > 2
         labels: {severity: warning}

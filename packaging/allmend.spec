@@ -22,7 +22,7 @@ install -d %{buildroot}/usr/sbin %{buildroot}/etc/allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuse.allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuseblk.allmend
-install -Dm644 -t %{buildroot}/usr/lib/systemd/system packaging/allmend@.service
+install -Dm644 -t %{buildroot}/usr/lib/systemd/system packaging/allmend@.service packaging/allmend-scrub@.*
 install -Dm644 packaging/sysctl.conf %{buildroot}/usr/lib/sysctl.d/60-allmend.conf
 install -Dm644 packaging/modules.conf %{buildroot}/usr/lib/modules-load.d/allmend.conf
 install -Dm644 -t %{buildroot}/usr/share/allmend packaging/alerts.yml packaging/dashboard.json packaging/example.conf
@@ -48,6 +48,7 @@ fi
 /usr/sbin/mount.fuse.allmend
 /usr/sbin/mount.fuseblk.allmend
 /usr/lib/systemd/system/allmend@.service
+/usr/lib/systemd/system/allmend-scrub@.*
 /usr/lib/sysctl.d/60-allmend.conf
 /usr/lib/modules-load.d/allmend.conf
 /usr/share/allmend

@@ -9,6 +9,7 @@ mod installing;
 mod measuring;
 mod mounting;
 mod other_target;
+mod scrub;
 mod status;
 mod torture;
 mod unmounting;

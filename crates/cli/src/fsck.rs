@@ -11,12 +11,12 @@ use crate::connect::DiskArgs;
 use crate::process::{complain, print, quit_signal};
 
 /// The exit codes of fsck(8).
-const CLEAN: u8 = 0;
+pub const CLEAN: u8 = 0;
 const MENDED: u8 = 1;
-const DAMAGED: u8 = 4;
-const FAILED: u8 = 8;
+pub const DAMAGED: u8 = 4;
+pub const FAILED: u8 = 8;
 pub const USAGE: u8 = 16;
-const CANCELLED: u8 = 32;
+pub const CANCELLED: u8 = 32;
 
 /// Check a volume that nobody has mounted, and mend it
 ///

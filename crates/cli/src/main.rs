@@ -19,6 +19,7 @@ mod mount_helper;
 mod mounts;
 mod process;
 mod remount;
+mod scrub;
 mod size;
 mod status;
 mod top;
@@ -59,6 +60,7 @@ enum Command {
     Measure(Box<measure::Args>),
     Mkfs(mkfs::Args),
     Mount(mount::Args),
+    Scrub(scrub::Args),
     Status(status::Args),
     Top(top::Args),
     Torture(torture::Args),
@@ -80,6 +82,7 @@ impl Command {
             Command::Measure(args) => measure::run(*args),
             Command::Mkfs(args) => mkfs::run(args),
             Command::Mount(args) => mount::run(args),
+            Command::Scrub(args) => scrub::run(args),
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Torture(args) => torture::run(args),

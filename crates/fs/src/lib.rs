@@ -60,7 +60,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use acl::acl_of_mode;
-pub use admin::{order_features, order_growth};
+pub use admin::{FileAtRest, GroupAtRest, order_features, order_growth};
 pub use advisory::{Claim, LOCKS_PER_USER_MAX, Locker};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};

@@ -22,6 +22,7 @@ pub(crate) struct Counters {
     pub questions_answered: Cell<u64>,
     pub changes_served: Cell<u64>,
     pub entries_sent: Cell<u64>,
+    pub scrub_findings: Cell<u64>,
 }
 
 /// The counters of every layer of a node.

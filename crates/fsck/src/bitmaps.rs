@@ -42,7 +42,12 @@ pub(crate) async fn for_each_group(
     Ok(())
 }
 
-async fn read_group(volume: &Volume, claimed: &[Extent], id: GroupId, header: Fetched) -> Result<Group> {
+pub(crate) async fn read_group(
+    volume: &Volume,
+    claimed: &[Extent],
+    id: GroupId,
+    header: Fetched,
+) -> Result<Group> {
     let superblock = &volume.superblock;
     let header = expect(header, BlockKind::Group, id);
     let matters = |index: &usize| {
@@ -83,7 +88,7 @@ pub(crate) async fn compare(
 }
 
 impl Comparison {
-    fn add_group(
+    pub fn add_group(
         &mut self,
         superblock: &Superblock,
         claimed: &[Extent],
@@ -159,7 +164,7 @@ impl Comparison {
 }
 
 /// The runs within `part` that the bitmap of `space` has as `taken`, or as not taken.
-fn runs(bitmap: &Block, space: Extent, part: Extent, taken: bool) -> impl Iterator<Item = Extent> {
+pub(crate) fn runs(bitmap: &Block, space: Extent, part: Extent, taken: bool) -> impl Iterator<Item = Extent> {
     let bits = part.start.0 - space.start.0..part.end().0 - space.start.0;
     bitmap
         .bit_runs(bits, taken)

@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use allmend_format::{BlockAddr, Extent, FileId, GroupId, Slot};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 /// How many findings of one kind are described. The rest are only counted, unless they may cost data.
 const DESCRIBED_MAX: u64 = 100;
 
 /// A kind of damage.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Problem {
     /// The superblock or its copy is unusable, or they differ.
@@ -67,6 +67,8 @@ pub enum Problem {
     GroupCount,
     /// An earlier repair did not run to its end.
     UnfinishedRepair,
+    /// A block of a file's data cannot be read. Only a scrub looks.
+    BadData,
 }
 
 /// What a finding is about.

@@ -22,6 +22,7 @@ mod mark;
 mod moving;
 mod namespace;
 mod paths;
+mod piecemeal;
 mod repair;
 mod report;
 mod salvage;
@@ -38,6 +39,7 @@ use allmend_device::Disk;
 use allmend_format::{BlockAddr, SuperblockError};
 pub use finding::{Finding, Findings, Problem, Subject};
 pub use inspect::{Target, inspect};
+pub use piecemeal::{Checker, Data, Metadata};
 use repair::{Ending, Hazard};
 pub use report::{Report, Usage};
 use survey::Survey;
@@ -159,15 +161,12 @@ impl Options {
 /// It fails if a node has the volume mounted, and no node can mount it meanwhile.
 pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     let unreadable = Rc::new(Unreadable::new(options.lost_sectors.clone()));
-    let superblock::Found { superblock, spoilt, doubtful, was_marked } =
-        superblock::find(disk, options.old_disk_bytes, &unreadable).await?;
+    let (found, mut report) =
+        (superblock::find(disk, options.old_disk_bytes, &unreadable).await?, Report::default());
+    found.note_spoilt(&mut report.found);
+    let superblock::Found { superblock, spoilt, doubtful, was_marked } = found;
     // A feature that is unknown here may own blocks, which would be reported as leaks and then freed.
     superblock.features.check_writable()?;
-    let mut report = Report::default();
-    if let Some(addr) = spoilt {
-        let detail = "it should hold the superblock, as the block at the disk's other end does";
-        report.found.note(Problem::Superblock, Subject::Blocks(addr.into()), detail);
-    }
     if doubtful && !options.repair {
         return Ok(report);
     }

@@ -7,7 +7,7 @@ use allmend_format::{
 };
 
 use crate::volume::Volume;
-use crate::{Error, Result, Unreadable, growth};
+use crate::{Error, Findings, Problem, Result, Subject, Unreadable, growth};
 
 /// The volume's superblock, and which of its two places does not hold it.
 pub(crate) struct Found {
@@ -18,6 +18,15 @@ pub(crate) struct Found {
     pub doubtful: bool,
     /// An earlier repair is unfinished.
     pub was_marked: bool,
+}
+
+impl Found {
+    pub fn note_spoilt(&self, findings: &mut Findings) {
+        if let Some(addr) = self.spoilt {
+            let detail = "it should hold the superblock, as the block at the disk's other end does";
+            findings.note(Problem::Superblock, Subject::Blocks(addr.into()), detail);
+        }
+    }
 }
 
 pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>, unreadable: &Unreadable) -> Result<Found> {

@@ -1,0 +1,189 @@
+//! The checks that need no more than one file or one group, for a scrub of a mounted volume.
+//!
+//! They only read, past every cache, and take no lock. So what they find is damage only if its file or group was at
+//! rest meanwhile, which the caller must see to.
+
+use std::ops::RangeInclusive;
+
+use allmend_cluster::RemappedDisk;
+use allmend_format::group::BITMAP_BLOCKS;
+use allmend_format::item::{CONTENT, Mapping};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId, GroupId, Superblock};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::claims::union;
+use crate::contents::{Contents, Item, Layout};
+use crate::tree::{self, Visitor};
+use crate::volume::{Volume, expect, pieces};
+use crate::{Findings, Problem, Result, Subject, bitmaps, superblock};
+
+/// How many reads of one file's data are under way at once. They share the node's connection with its jobs.
+const DATA_READS_IN_FLIGHT: usize = 2;
+
+/// Reads and judges parts of a volume.
+pub struct Checker(Volume);
+
+/// What the check of a file's metadata has shown.
+#[derive(Default)]
+pub struct Metadata {
+    /// What is wrong with it.
+    pub findings: Findings,
+    /// The blocks that it has, in order, none touching the next.
+    pub extents: Vec<Extent>,
+    /// How many blocks were read.
+    pub blocks_read: u64,
+}
+
+/// What the reading of a part of a file's data has shown.
+#[derive(Default)]
+pub struct Data {
+    /// What is wrong with it.
+    pub findings: Findings,
+    /// The block of the file at which to go on, if there is more.
+    pub next: Option<u64>,
+    /// How many blocks were read.
+    pub blocks_read: u64,
+}
+
+impl Checker {
+    /// It waits only once for each sector that the disk cannot read, so it should not live long.
+    pub fn new(disk: &RemappedDisk, superblock: &Superblock) -> Self {
+        Self(Volume { disk: disk.clone(), superblock: superblock.clone(), unreadable: Default::default() })
+    }
+
+    /// The inode of `file` as the disk has it, or what is wrong with that.
+    pub async fn inode(&self, file: FileId) -> Result<Result<Block, Findings>> {
+        let mut findings = Findings::default();
+        if file != self.0.superblock.root() && self.0.superblock.group_of(file.block().into()).is_none() {
+            findings.note(Problem::DanglingName, file, "its inode would lie outside the volume");
+            return Ok(Err(findings));
+        }
+        Ok(expect(self.0.fetch_one(file.block()).await?, BlockKind::Inode, file).map_err(|fault| {
+            findings.note(Problem::BadBlock, file, format_args!("its inode: {fault}"));
+            findings
+        }))
+    }
+
+    /// Checks that the disk has `inode`, and that the tree below it is sound and agrees with it.
+    pub async fn metadata(&self, inode: &Block) -> Result<Metadata> {
+        let (file, superblock) = (inode.owner().as_file(), &self.0.superblock);
+        let mut findings = match self.inode(file).await? {
+            Ok(home) if home.version() == inode.version() => Findings::default(),
+            Ok(home) => {
+                let (found, wanted, mut findings) = (home.version(), inode.version(), Findings::default());
+                let detail = format_args!("the disk has version {found} of its inode, not {wanted}");
+                findings.note(Problem::TreeVersion, file, detail);
+                findings
+            }
+            Err(findings) => findings,
+        };
+        let mut extents = Vec::from_iter((file != superblock.root()).then(|| Extent::from(inode.addr())));
+        let mut blocks_read = 1;
+        let mut contents = Contents::new(superblock, inode, |item| match item {
+            Item::Node(addr) => {
+                blocks_read += 1;
+                extents.push(addr.into());
+            }
+            Item::Mapping(mapping) => extents.push(mapping.extent),
+            Item::Entry(..) | Item::Bytes(..) => {}
+        });
+        tree::walk(&self.0, inode, &mut contents).await?;
+        findings.absorb(contents.finish());
+        extents.sort_unstable();
+        Ok(Metadata { findings, extents: union(extents.into_iter()), blocks_read })
+    }
+
+    /// The first run within `extents`, which are in order, that a sound bitmap has as free.
+    pub async fn first_marked_free(&self, extents: &[Extent]) -> Result<Option<Extent>> {
+        let superblock = &self.0.superblock;
+        let mut last = None;
+        for mut rest in extents.iter().copied() {
+            while let Some(group) = superblock.group_of(rest.start.into()).filter(|_| rest.blocks > 0) {
+                let index = ((rest.start.0 - superblock.group_space(group).start.0) / BITMAP_BLOCKS) as usize;
+                let (addr, space) = (superblock.bitmap(group, index), superblock.bitmap_space(group, index));
+                if last.as_ref().is_none_or(|(read, _)| *read != addr) {
+                    last = Some((addr, expect(self.0.fetch_one(addr).await?, BlockKind::Bitmap, group)));
+                }
+                if let Some((_, Ok(bitmap))) = &last
+                    && let Some(free) = bitmaps::runs(bitmap, space, rest.intersect(space), false).next()
+                {
+                    return Ok(Some(free));
+                }
+                rest = Extent::between(space.end(), rest.end());
+            }
+        }
+        Ok(None)
+    }
+
+    /// Reads up to `blocks` of the written blocks of a file, from its block number `from` on.
+    pub async fn data(&self, inode: &Block, from: u64, blocks: u64) -> Result<Data> {
+        if Layout::of(inode.inode()) != Layout::Mappings {
+            return Ok(Data::default());
+        }
+        let mut part = Part { superblock: &self.0.superblock, from, room: blocks, found: vec![], next: None };
+        tree::walk(&self.0, inode, &mut part).await?;
+        let reads = part.found.iter().flat_map(|mapping| pieces(mapping.extent).map(|it| (*mapping, it)));
+        let read = async |(mapping, piece): (Mapping, Extent)| {
+            let stretch =
+                self.0.read(piece.start.offset(), piece.blocks as usize * BLOCK_BYTES, |_| true).await?;
+            let in_file = |at: &u64| BlockAddr(mapping.index).offset() + (at - mapping.extent.start.offset());
+            Result::<_>::Ok(stretch.unreadable.first().map(|at| (in_file(at), stretch.unreadable.len())))
+        };
+        let bad: Vec<_> = stream::iter(reads).map(read).buffered(DATA_READS_IN_FLIGHT).try_collect().await?;
+        let mut findings = Findings::default();
+        for (offset, sectors) in bad.into_iter().flatten() {
+            let detail = format_args!("the disk cannot read {sectors} of its sectors, from byte {offset} on");
+            findings.note(Problem::BadData, inode.owner().as_file(), detail);
+        }
+        Ok(Data { findings, next: part.next, blocks_read: blocks - part.room })
+    }
+
+    /// Checks a group's header against its bitmaps. Also says how many blocks that read.
+    pub async fn group(&self, id: GroupId) -> Result<(Findings, u64)> {
+        let header = self.0.fetch_one(self.0.superblock.group_header(id)).await?;
+        let group = bitmaps::read_group(&self.0, &[], id, header).await?;
+        let mut comparison = bitmaps::Comparison::default();
+        comparison.add_group(&self.0.superblock, &[], &[], &group, &mut |_| {});
+        Ok((comparison.findings, 1 + group.bitmaps.len() as u64))
+    }
+
+    /// Checks that the superblock and its copy can be read, and agree.
+    pub async fn superblock(&self) -> Result<Findings> {
+        let mut findings = Findings::default();
+        let end = Some(BlockAddr(self.0.superblock.blocks).offset());
+        match superblock::find(self.0.disk.raw(), end, &self.0.unreadable).await {
+            Ok(found) => found.note_spoilt(&mut findings),
+            Err(error @ crate::Error::Disk(_)) => return Err(error),
+            Err(error) => findings.note(Problem::Superblock, Subject::Volume, error),
+        }
+        Ok(findings)
+    }
+}
+
+/// Collects the written mappings of a part of a file.
+struct Part<'a> {
+    superblock: &'a Superblock,
+    from: u64,
+    /// How many more blocks to take.
+    room: u64,
+    found: Vec<Mapping>,
+    next: Option<u64>,
+}
+
+impl Visitor for Part<'_> {
+    fn wants(&self, keys: &RangeInclusive<u64>) -> bool {
+        self.next.is_none() && *keys.end() >= self.from && CONTENT.contains(keys.start())
+    }
+
+    fn item(&mut self, key: u64, value: &[u8]) {
+        if self.wants(&(key..=key))
+            && let Ok(mapping @ Mapping { written: true, .. }) = Mapping::decode(key, value, self.superblock)
+        {
+            let start = mapping.index.max(self.from);
+            let end = mapping.end().min(start + self.room);
+            self.found.extend(mapping.clip(start, end));
+            self.room -= end - start;
+            self.next = (end < mapping.end()).then_some(end);
+        }
+    }
+}

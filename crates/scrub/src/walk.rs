@@ -1,0 +1,86 @@
+//! How far a scrub has come, and what it has found. It goes depth first, so this stays small and can be saved often.
+//!
+//! A file that keeps its name throughout is checked. One that is made or moved meanwhile may wait for the next scrub.
+
+use allmend_format::GroupId;
+use allmend_fsck::Problem;
+use serde::{Deserialize, Serialize};
+
+use crate::step::{Outcome, Step, Verdict};
+
+/// What a file counts for at the least, in the limit on the rate. Its lock costs the cluster more than its bytes do.
+const FILE_COST_BYTES: u64 = 64 << 10;
+
+/// A scrub that is under way.
+#[derive(Serialize, Deserialize)]
+pub struct Walk {
+    /// The steps that are still to be taken, the next one last, each with the path of its subject.
+    pending: Vec<(Step, Option<String>)>,
+    /// What has been done.
+    pub tally: Tally,
+    /// What has been found.
+    pub damage: Vec<Damage>,
+}
+
+/// How much a scrub has checked.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct Tally {
+    /// Names of files and directories, without the one at which it began.
+    pub files: u64,
+    /// What it has read from the disk.
+    pub bytes: u64,
+    /// About how many files there are, if it scrubs the whole volume.
+    pub expected_files: Option<u64>,
+}
+
+/// One piece of damage.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Damage {
+    /// The file, below the directory at which the scrub began. `None` if the damage is in no file.
+    pub path: Option<String>,
+    /// Its kind.
+    pub problem: Problem,
+    /// What was seen.
+    pub detail: String,
+}
+
+impl Default for Walk {
+    fn default() -> Self {
+        Self {
+            pending: vec![(Step::Start, Some(String::new()))],
+            tally: Tally::default(),
+            damage: Vec::new(),
+        }
+    }
+}
+
+impl Walk {
+    /// The step to take next, unless all is done.
+    pub fn next_step(&self) -> Option<Step> {
+        self.pending.last().map(|(step, _)| *step)
+    }
+
+    /// Enters the outcome of [`Walk::next_step`]. Returns what it counts for in the limit on the rate, in bytes.
+    pub fn advance(&mut self, outcome: Outcome) -> u64 {
+        let Some((_, path)) = self.pending.pop() else { return 0 };
+        let files = outcome.entries.len() as u64;
+        self.tally.files += files;
+        self.tally.bytes += outcome.bytes;
+        if let Some(files) = outcome.volume_files {
+            self.tally.expected_files = Some(files);
+            self.pending.push((Step::Groups(GroupId(0)), None));
+        }
+        self.enter(outcome.own, path.clone());
+        for (name, verdict) in outcome.entries {
+            let below = |path: &String| format!("{path}/{}", String::from_utf8_lossy(&name));
+            self.enter(verdict, path.as_ref().map(below));
+        }
+        outcome.bytes.max(files * FILE_COST_BYTES)
+    }
+
+    fn enter(&mut self, verdict: Verdict, path: Option<String>) {
+        let found = |(problem, detail)| Damage { path: path.clone(), problem, detail };
+        self.damage.extend(verdict.damage.into_iter().map(found));
+        self.pending.extend(verdict.next.map(|step| (step, path)));
+    }
+}

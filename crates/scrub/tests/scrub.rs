@@ -1,0 +1,164 @@
+//! A scrub finds each kind of damage on a mounted volume, and takes no work for damage.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_disk::{BadRange, Faults};
+use allmend_env::sim::{self, Fault, Host};
+use allmend_env::sleep;
+use allmend_format::group::BITMAP_BLOCKS;
+use allmend_format::item::Mapping;
+use allmend_format::{BlockAddr, FileId, GroupId};
+use allmend_fs::{Fs, Lookup};
+use allmend_fsck::Problem;
+use allmend_scrub::{Outcome, Walk, take_step};
+use allmend_specimen::{Image, Specimen, write_file};
+
+async fn scrub(fs: &Fs, start: FileId) -> Walk {
+    let mut walk = Walk::default();
+    while let Some(step) = walk.next_step() {
+        let outcome = take_step(fs, start, step).await.unwrap();
+        walk.advance(Outcome::decode(&outcome.encode()).unwrap());
+    }
+    walk
+}
+
+fn found(walk: &Walk) -> Vec<(&str, Problem)> {
+    let mut found =
+        Vec::from_iter(walk.damage.iter().map(|it| (it.path.as_deref().unwrap_or("-"), it.problem)));
+    found.sort();
+    found.dedup();
+    found
+}
+
+/// Requires that a scrub finds `expected`, whether or not the node had everything in its caches when it was planted.
+fn finds(expected: &[(&str, Problem)], plant: impl Fn(&Specimen)) {
+    for is_cached in [false, true] {
+        Specimen::with(Image::unmounted(), 0, async |specimen| {
+            let fs = specimen.mount().await.unwrap();
+            if is_cached {
+                allmend_specimen::read_tree(&fs).await.unwrap();
+            }
+            plant(specimen);
+            assert_eq!(found(&scrub(&fs, fs.root()).await), expected, "cached: {is_cached}");
+        });
+    }
+}
+
+fn flip_bit(specimen: &Specimen, addr: BlockAddr) {
+    let offset = addr.offset() + 100;
+    specimen.disk.poke(offset, &[specimen.disk.peek(offset, 1)[0] ^ 1]);
+}
+
+fn first_mapping(specimen: &Specimen, file: FileId) -> Mapping {
+    let inode = specimen.block(file.block());
+    let (key, value) = inode.node().item(0);
+    Mapping::decode(key, value, specimen.superblock()).unwrap()
+}
+
+fn fail_reads(specimen: &Specimen, addr: BlockAddr) {
+    let bad = BadRange { offset: addr.offset(), bytes: 512, reads: true, writes: false };
+    specimen.disk.set_faults(Faults { bad_ranges: vec![bad], ..specimen.disk.faults() });
+}
+
+#[test]
+fn a_sound_volume_has_every_name_checked_and_keeps_no_lock_for_it() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let fs = specimen.mount().await.unwrap();
+        let walk = scrub(&fs, fs.root()).await;
+        assert_eq!((found(&walk), walk.tally.files), (vec![], specimen.image.tree.len() as u64));
+        sleep(Duration::from_secs(5)).await;
+        let key = allmend_fs::Lock::File(specimen.file("/frames/second")).key();
+        assert_eq!(fs.locks().holds(key), None);
+    });
+}
+
+#[test]
+fn a_damaged_inode_is_named_by_its_path() {
+    finds(&[("/frames/second", Problem::BadBlock)], |it| flip_bit(it, it.file("/frames/second").block()));
+}
+
+#[test]
+fn so_is_a_directory_with_a_damaged_tree() {
+    finds(
+        &[("/wide", Problem::BadBlock), ("/wide", Problem::Size), ("/wide", Problem::BlockCount)],
+        |specimen| {
+            flip_bit(specimen, specimen.block(specimen.file("/wide").block()).node().child(0).addr());
+        },
+    );
+}
+
+#[test]
+fn data_that_the_disk_cannot_read_is_found() {
+    finds(&[("/frames/second", Problem::BadData)], |specimen| {
+        fail_reads(specimen, first_mapping(specimen, specimen.file("/frames/second")).extent.start);
+    });
+}
+
+#[test]
+fn so_it_is_far_into_a_file_that_was_just_written() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let fs = specimen.mount().await.unwrap();
+        write_file(&fs, fs.root(), "large", 20 << 20).await.unwrap();
+        let Lookup::Found(large) = fs.lookup(fs.root(), b"large").await.unwrap() else { panic!() };
+        assert!(scrub(&fs, large.file).await.tally.bytes > 20 << 20);
+        let inode = specimen.block(large.file.block());
+        let (key, value) = inode.node().item(inode.node().len() - 1);
+        let last = Mapping::decode(key, value, specimen.superblock()).unwrap().extent;
+        fail_reads(specimen, last.start + (last.blocks - 1));
+        let walk = scrub(&fs, fs.root()).await;
+        assert_eq!(found(&walk), [("/large", Problem::BadData)]);
+        assert!(walk.damage[0].detail.contains(&format!("byte {}", (20 << 20) - 4096)), "{:?}", walk.damage);
+    });
+}
+
+#[test]
+fn a_block_in_use_that_is_marked_free_is_found() {
+    finds(&[("-", Problem::GroupCount), ("/frames/second", Problem::MarkedFree)], |specimen| {
+        let (superblock, block) = (specimen.superblock(), specimen.file("/frames/second").block());
+        let group = superblock.group_of(block.into()).unwrap();
+        let number = block.0 - superblock.group_space(group).start.0;
+        let (index, bit) = ((number / BITMAP_BLOCKS) as usize, number % BITMAP_BLOCKS);
+        specimen.edit(superblock.bitmap(group, index), |bitmap| bitmap.set_bits(bit..bit + 1, false));
+    });
+}
+
+#[test]
+fn damage_that_is_in_no_file_is_found() {
+    finds(&[("-", Problem::BadBlock)], |it| flip_bit(it, it.superblock().group_header(GroupId(0))));
+    finds(&[("-", Problem::Superblock)], |it| flip_bit(it, it.superblock().copy_addr()));
+}
+
+/// Another node writes, replaces and deletes files, and reuses their blocks, while the scrub dawdles between its reads.
+#[test]
+fn work_on_another_node_raises_no_alarm() {
+    let second_looks = Rc::new(std::cell::Cell::new(0));
+    for seed in 0..20 {
+        Specimen::with(Image::unmounted(), seed, async |specimen| {
+            let fs = specimen.mount().await.unwrap();
+            let other = specimen.clone();
+            let worker = Host::new("worker", [10, 9, 0, 3].into()).spawn(async move {
+                let fs = other.mount().await.unwrap();
+                for round in 0..400 {
+                    let (name, dir) =
+                        (format!("frame-{}", round % 23), other.file(["/frames", "/wide"][round % 2]));
+                    _ = fs.unlink(dir, name.as_bytes()).await;
+                    write_file(&fs, dir, &name, round * 7919 % 700_000).await.unwrap();
+                    sleep(Duration::from_millis(20)).await;
+                }
+            });
+            let count = second_looks.clone();
+            sim::on_failpoint(move |_, name| {
+                count.update(|count| count + u32::from(name == "scrub.before_locked_read"));
+                (name == "scrub.before_unlocked_read")
+                    .then(|| Fault::Delay(Duration::from_millis(40 * seed + 20)))
+            });
+            let mut worker = std::pin::pin!(worker);
+            while futures::FutureExt::now_or_never(&mut worker).is_none() {
+                let walk = scrub(&fs, fs.root()).await;
+                assert_eq!(found(&walk), [], "{:?}", walk.damage);
+            }
+        });
+    }
+    assert!(second_looks.get() >= 20, "only {} files changed under the scrub", second_looks.get());
+}

@@ -1,0 +1,86 @@
+//! `allmend scrub` as an administrator meets it.
+
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+
+use allmend_format::BlockAddr;
+use serde_json::Value;
+
+use crate::common::{Farm, contents};
+
+/// The exit code and the output of a scrub of `path`.
+fn scrub(farm: &Farm, path: &Path, flags: &[&str]) -> (i32, String) {
+    let state = farm.dir().join("state");
+    let command = ["scrub", path.to_str().unwrap(), "--state-dir", state.to_str().unwrap()];
+    let outcome = farm.run(command.iter().chain(flags));
+    (outcome.status.code().unwrap(), outcome.output)
+}
+
+fn report(output: &str) -> Value {
+    serde_json::from_str(&output[output.find('{').unwrap()..]).unwrap()
+}
+
+fn with_frames(count: u64) -> Farm {
+    let farm = Farm::new(2);
+    fs::create_dir_all(farm.path(0, "show/shot")).unwrap();
+    for frame in 0..count {
+        fs::write(farm.path(0, format!("show/shot/{frame}.exr")), contents(frame, 70_000)).unwrap();
+    }
+    farm
+}
+
+fn flip(farm: &Farm, inode: u64) {
+    let (disk, offset) = (farm.dir().join("disk"), BlockAddr(inode).offset() + 200);
+    farm.must(["disk", "flip", "--dir", disk.to_str().unwrap(), &offset.to_string(), "3"]);
+}
+
+#[test]
+fn a_flipped_bit_is_named_by_its_path_while_the_volume_stays_mounted() {
+    let farm = with_frames(100);
+    let (code, output) = scrub(&farm, &farm.path(1, ""), &[]);
+    assert!(code == 0 && output.contains("checked 102 files"), "{output}");
+
+    let frame = farm.path(1, "show/shot/42.exr");
+    let inode = fs::metadata(&frame).unwrap().ino();
+    flip(&farm, inode);
+    let (code, output) = scrub(&farm, &farm.path(1, "show"), &[]);
+    assert!(code == 4 && output.starts_with(&format!("{}: ", frame.display())), "{output}");
+    let found = report(&scrub(&farm, &farm.path(1, ""), &["--json"]).1);
+    assert_eq!((&found["sound"], &found["damage"][0]["path"]), (&false.into(), &frame.to_str().into()));
+    assert_eq!(farm.node(1).counter("/fs/scrub_findings"), 2);
+    assert_eq!(scrub(&farm, &farm.path(1, "show/shot/41.exr"), &[]).0, 0);
+    flip(&farm, inode);
+    farm.finish();
+}
+
+#[test]
+fn a_scrub_keeps_to_its_rate_and_goes_on_where_it_stopped() {
+    let farm = with_frames(200);
+    let (code, output) = scrub(&farm, &farm.path(1, ""), &["--rate", "1M/s", "--for", "1500ms", "--json"]);
+    let first = report(&output)["files"].as_u64().unwrap();
+    assert!(code == 32 && first <= 34, "{output}");
+    let (code, output) = scrub(&farm, &farm.path(0, ""), &["--json"]);
+    assert!(code == 0 && output.contains(&format!("going on after {first} files")), "{output}");
+    assert_eq!(report(&output)["files"], 202);
+    assert!(!scrub(&farm, &farm.path(0, ""), &[]).1.contains("going on"));
+    farm.finish();
+}
+
+#[test]
+fn a_wrong_directory_or_user_is_told_what_is_wrong() {
+    let farm = with_frames(0);
+    for (path, text) in
+        [(farm.dir().to_owned(), "not on an Allmend volume"), (farm.path(0, "no"), "cannot find")]
+    {
+        let (code, output) = scrub(&farm, &path, &[]);
+        assert!(code == 8 && output.contains(text), "{output}");
+    }
+    let step = allmend_scrub::Step::Start.attribute();
+    let asking = format!(
+        "setpriv --reuid 1000 --regid 1000 --clear-groups getfattr -n {step} {} 2>&1 || true",
+        farm.path(0, "show").display()
+    );
+    assert!(farm.shell(&asking).contains("not permitted"));
+    farm.finish();
+}
