@@ -73,7 +73,8 @@ pub struct Args {
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     suspect_after: Option<Duration>,
     /// How long a node's heartbeat may stand still before this one fences it. Half of that is enough if
-    /// its whole machine is silent and a call is waiting for it. [default: 3s]
+    /// its whole machine is silent and a call is waiting for it. With --rejoin it is also how soon this node
+    /// asks to be fenced. [default: 3s, and 350ms for that]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     fence_after: Option<Duration>,
     /// How long nodes may be cut off from each other before the smaller side is fenced. [default: 2s]
@@ -327,6 +328,7 @@ impl Args {
         timing.beat = self.heartbeat_interval.unwrap_or(timing.beat);
         timing.suspect_after = self.suspect_after.unwrap_or(timing.suspect_after);
         timing.fence_after = self.fence_after.unwrap_or(timing.fence_after);
+        timing.fence_early_after = self.fence_after.unwrap_or(timing.fence_early_after);
         timing.partition_after = self.partition_after.unwrap_or(timing.partition_after);
         timing.failover = self.failover_time.unwrap_or(timing.failover);
         timing.added_latency = Duration::from_micros(self.peer_latency_us);

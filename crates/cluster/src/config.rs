@@ -52,6 +52,8 @@ pub struct Timing {
     /// A node whose heartbeat stands still for this long is fenced. Half as long is enough if its machine
     /// takes no connection either, and somebody is waiting for it.
     pub fence_after: Duration,
+    /// The same for this node, if it [rejoins](Config::rejoins). It states this in its heartbeats, and a lease to match.
+    pub fence_early_after: Duration,
     /// Nodes that beat but cannot reach each other keep trying for this long, and a little longer
     /// in a large cluster, before the smaller side is fenced.
     pub partition_after: Duration,
@@ -102,6 +104,11 @@ impl Timing {
         rules.into_iter().find(|(holds, _)| !holds).map_or(Ok(()), |(_, rule)| Err(rule))
     }
 
+    /// The patience that a node which rejoins asks for in calm times. A suspect has a heartbeat's time to clear itself.
+    pub(crate) fn short_patience(&self) -> Duration {
+        self.fence_early_after.max(self.suspect_after + self.beat)
+    }
+
     /// How often a busy node looks around, and acknowledges what it has received.
     pub(crate) fn tick(&self) -> Duration {
         self.beat / 2
@@ -119,6 +126,7 @@ impl Default for Timing {
             beat: Duration::from_millis(100),
             suspect_after: Duration::from_millis(250),
             fence_after: Duration::from_secs(3),
+            fence_early_after: Duration::from_millis(350),
             partition_after: Duration::from_secs(2),
             failover: Duration::from_secs(90),
             added_latency: Duration::ZERO,

@@ -39,6 +39,8 @@ pub enum Feature {
     RetiredBlocks,
     /// The view states each member's [`Traits`](crate::Traits), and a partition's keepers may change within one view.
     Racks,
+    /// A heartbeat may state how soon its writer is to be fenced, and report on a sample of the members in a survey.
+    EarlyFences,
 }
 
 /// What there is to know of a [`Feature`].
@@ -56,8 +58,14 @@ pub struct About {
 
 impl Feature {
     /// Those that this program knows.
-    pub const ALL: &[Self] =
-        &[Self::StatedLeases, Self::DrainMarks, Self::SectorBypass, Self::RetiredBlocks, Self::Racks];
+    pub const ALL: &[Self] = &[
+        Self::StatedLeases,
+        Self::DrainMarks,
+        Self::SectorBypass,
+        Self::RetiredBlocks,
+        Self::EarlyFences,
+        Self::Racks,
+    ];
 
     /// Its name, its gain and its numbers.
     pub const fn about(self) -> About {
@@ -86,6 +94,12 @@ impl Feature {
             Self::Racks => {
                 ("racks", 13, 10, "a node or a rack that falls silent holds up no file that it never touched")
             }
+            Self::EarlyFences => (
+                "early-fences",
+                12,
+                10,
+                "a silent node that can rejoin costs half a second, and a split connects no full mesh",
+            ),
         };
         About { name, gain, protocol, bit }
     }

@@ -205,7 +205,7 @@ pub struct Heartbeat {
     pub key: ReservationKey,
     /// Counts the writer's heartbeats.
     pub count: u64,
-    /// Whom the writer reaches, while a survey is open.
+    /// Whom of all members the writer reaches, while a survey is open on a volume that allows no `sample`.
     pub reach: Option<Reach>,
     /// Set by another node, which is about to declare the writer's lease void. It is no sign of life.
     pub is_marked: bool,
@@ -215,11 +215,13 @@ pub struct Heartbeat {
     pub note: Vec<u8>,
     /// What the others must wait out if this is the writer's last heartbeat.
     pub terms: Terms,
+    /// Whom of some members it reaches, while a survey is open. Only [`Feature::EarlyFences`](crate::Feature) allows it.
+    pub sample: Option<Sample>,
 }
 
 /// What a heartbeat states of its writer's timing.
 ///
-/// Zeros state nothing. They are also what pads a sector, so a field can be added at the end. A release that lacks the
+/// Zeros state nothing. They are also what pads a sector, so a field can be added at a heartbeat's end. A release that lacks the
 /// field takes a heartbeat that uses it for damage, so each needs a [`Feature`](crate::Feature).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Terms {
@@ -229,6 +231,8 @@ pub struct Terms {
     pub drop_ms: u16,
     /// Whom to ask whether they have gone sooner.
     pub watchdog: Option<WatchdogContact>,
+    /// For how long it may be silent before it is fenced, if a successor will take its place. Zero leaves that to its guardian.
+    pub patience_ms: u16,
 }
 
 /// How to hear from the process that drops a silent node's pages.
@@ -248,10 +252,43 @@ impl InSector for Heartbeat {
 
     fn is_sound(&self) -> bool {
         self.note.len() <= NOTE_BYTES_MAX
+            && self.sample.as_ref().is_none_or(|Sample { heard, unheard, .. }| {
+                self.reach.is_none()
+                    && heard.len() + unheard.len() <= SAMPLE_MAX
+                    && heard.iter().chain(unheard).all(|slot| slot.0 < SLOTS_MAX)
+            })
     }
 }
 
-/// One node's answer to a survey of the network.
+/// The most members that one [`Sample`] names.
+pub const SAMPLE_MAX: usize = 128;
+
+/// One node's answer to a survey of the network, for the members that it has called.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sample {
+    /// The number of the view that opened the survey.
+    pub survey: u64,
+    /// How long the node has waited.
+    pub maturity: Maturity,
+    /// Those that have answered it since the survey opened.
+    pub heard: Vec<Slot>,
+    /// Those that have not.
+    pub unheard: Vec<Slot>,
+}
+
+/// What a missing answer means.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Maturity {
+    /// Nothing yet.
+    #[default]
+    Begun,
+    /// A sound network would have brought it.
+    Early,
+    /// A cut.
+    Final,
+}
+
+/// One node's answer to a survey of the network, for all members.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reach {
     /// The number of the view that opened the survey.
@@ -338,13 +375,20 @@ mod tests {
             terms: Terms {
                 lease_ms: u16::MAX,
                 drop_ms: u16::MAX,
+                patience_ms: u16::MAX,
                 watchdog: Some(WatchdogContact {
                     address: "[fe80::1]:65535".parse().unwrap(),
                     token: [9; _],
                 }),
             },
+            sample: None,
         };
-        assert_eq!(Heartbeat::decode(&beat.encode(VOLUME, 3), VOLUME, 3), Some(beat));
+        let slots = vec![Slot(SLOTS_MAX - 1); SAMPLE_MAX / 2];
+        let sample =
+            Sample { survey: u64::MAX, maturity: Maturity::Final, heard: slots.clone(), unheard: slots };
+        for beat in [Heartbeat { reach: None, sample: Some(sample), ..beat.clone() }, beat] {
+            assert_eq!(Heartbeat::decode(&beat.encode(VOLUME, 3), VOLUME, 3), Some(beat));
+        }
     }
 
     #[test]

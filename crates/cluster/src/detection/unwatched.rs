@@ -45,7 +45,7 @@ pub(crate) async fn find_dead(
             let Some(tenant) = control.tenant_if(node).filter(|tenant| !tenant.fenced) else {
                 return Ok(Some(silence));
             };
-            if silence.length() >= Port::Refuses.patience(me) {
+            if silence.length() >= Port::Refuses.patience(me, &silence) {
                 port = knock(me, node, tenant.address, own_address).await;
             }
             // One late answer must not cost a node all the patience that a failover needs.
@@ -60,7 +60,7 @@ pub(crate) async fn find_dead(
                 stranding.clone().ask(me, node, own_address.map(|own| own.ip())).await;
             }
         }
-        if silence.length() >= port.patience(me) || stranding.is_hopeless(me) {
+        if silence.length() >= port.patience(me, &silence) || stranding.is_hopeless(me) {
             return Ok(Some(silence));
         }
         me.next_tick().await;

@@ -10,6 +10,7 @@ use std::time::Duration;
 use allmend_env::{Instant, now, reached};
 
 use crate::Timing;
+use crate::liveness::fading::Fading;
 
 /// A wait for the disk this long counts as an outage, even if the connection survived it.
 const OUTAGE: Duration = Duration::from_secs(2);
@@ -21,10 +22,15 @@ const GRACE_MAX: Duration = Duration::from_secs(3);
 /// Outages that keep coming must not stop the clock for good. So while the disk works, the clock is held for at
 /// most this much longer than it runs: enough for two outages in a row to get their whole grace.
 const ALLOWANCE_MAX: Duration = Duration::from_secs(6);
+/// A longer delay is remembered as this long. It is enough to bring back all of the usual patience.
+const LATENESS_MAX: Duration = Duration::from_secs(1);
 
 /// The *watch clock*. Its readings are durations since the node registered, less the times that it stood
 /// still.
 pub(crate) struct WatchClock {
+    beat: Duration,
+    /// The most by which a heartbeat has lately been late, in seconds.
+    lateness: Fading,
     /// How far the clock may run past the last heartbeat.
     stride: Duration,
     /// The reading at the last heartbeat.
@@ -41,6 +47,8 @@ pub(crate) struct WatchClock {
 impl WatchClock {
     pub fn new(timing: &Timing, session: u64) -> Self {
         Self {
+            beat: timing.beat,
+            lateness: Fading::default(),
             stride: timing.beat * 3 / 2,
             counted: Cell::default(),
             last_beat: Cell::new(now()),
@@ -61,9 +69,17 @@ impl WatchClock {
         self.now().saturating_sub(earlier)
     }
 
+    /// The most by which this node's heartbeats have lately been late, the next one included. Others share its disk and
+    /// its network, and often its troubles.
+    pub fn lateness(&self) -> Duration {
+        let of_next = self.last_beat.get().elapsed().saturating_sub(self.beat);
+        Duration::from_secs_f64(self.lateness.get()).max(of_next.min(LATENESS_MAX))
+    }
+
     /// Notes that the disk took a heartbeat, in this `session`.
     pub fn beat(&self, session: u64) {
-        let reading = self.now();
+        let (reading, late) = (self.now(), self.lateness());
+        self.lateness.update(|_| late.as_secs_f64());
         let run = reading.saturating_sub(self.counted.replace(reading));
         let gap = self.last_beat.replace(now()).elapsed();
         let held = gap.min(self.stride).saturating_sub(run);

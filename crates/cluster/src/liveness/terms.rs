@@ -1,4 +1,5 @@
-//! The terms that each heartbeat states: how long its lease is, and how long the kernel's pages may outlast that.
+//! The terms that each heartbeat states: how long its lease is, how long the kernel's pages may outlast that, and for a node
+//! that will rejoin, how soon it may be fenced.
 //!
 //! The others go by the one heartbeat that stands on the disk, and the node cannot know whether the one in flight has
 //! landed. So **a heartbeat never states less than the node may still be relying on,** and the node relies on more only
@@ -17,6 +18,9 @@ use crate::Timing;
 /// sent. The rest is slack.
 const LEASE_PER_LATENCY: u32 = 4;
 
+/// Delays on a busy machine have a long tail, so the worst of the last seconds is no bound on the next.
+const PATIENCE_PER_LATENESS: u32 = 4;
+
 /// How many heartbeats the disk's latency is judged by.
 const LATENCIES: usize = 8;
 
@@ -24,8 +28,37 @@ const LATENCIES: usize = 8;
 const DROP_TIME_AHEAD: Duration = Duration::from_millis(500);
 
 /// What must be assumed of a heartbeat that cannot be read.
-pub(crate) const LONGEST: Terms =
-    Terms { lease_ms: whole_ms(Timing::LEASE_MAX), drop_ms: whole_ms(Timing::DROP_TIME_MAX), watchdog: None };
+pub(crate) const LONGEST: Terms = Terms {
+    lease_ms: whole_ms(Timing::LEASE_MAX),
+    drop_ms: whole_ms(Timing::DROP_TIME_MAX),
+    watchdog: None,
+    patience_ms: 0,
+};
+
+/// What a node that will rejoin asks for, in place of the usual.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Haste {
+    patience: Duration,
+    lease: Duration,
+}
+
+impl Haste {
+    /// For a node whose heartbeats have lately come up to this much `late`. One that is starved thus asks for more time
+    /// before it needs it, and its lease does not keep lapsing.
+    pub fn new(timing: &Timing, late: Duration) -> Self {
+        let patience = timing.short_patience().max(patience_for(timing, late).min(timing.fence_after));
+        // The fence and the replay are done while the lease's margin runs out. And a lease outlasts one lost heartbeat.
+        let lease =
+            (timing.short_patience() - timing.beat).max(timing.beat * 5 / 2).max(timing.beat + late * 2);
+        let lease = lease.min(Timing::LEASE);
+        Self { patience: patience.min(from_ms(u16::MAX)), lease }
+    }
+}
+
+/// The least patience that is fair where heartbeats come this much `late`.
+pub(crate) fn patience_for(timing: &Timing, late: Duration) -> Duration {
+    timing.beat + late * PATIENCE_PER_LATENESS
+}
 
 /// What this node has stated, and what it needs to.
 #[derive(Default)]
@@ -48,8 +81,9 @@ pub(crate) struct OwnTerms {
 
 impl OwnTerms {
     /// The terms of a heartbeat that is being `sent`, and the end of the lease that it will give.
-    pub fn state(&self, sent: Instant) -> (Terms, Instant) {
-        let length = self.lease_needed();
+    pub fn state(&self, sent: Instant, haste: Option<Haste>) -> (Terms, Instant) {
+        let length = self.lease_needed(haste.map_or(Timing::LEASE, |haste| haste.lease));
+        let patience_ms = haste.map_or(0, |haste| whole_ms(haste.patience));
         self.lease_until.update(|until| until.max(sent + length));
         let lease_ms = whole_ms(self.lease_until.get() - sent);
 
@@ -58,19 +92,19 @@ impl OwnTerms {
             time => whole_ms(Timing::DROP_TIME_MAX.min(time + DROP_TIME_AHEAD)),
         };
         self.stated_drop_ms.update(|stated| stated.min(drop_ms));
-        (Terms { lease_ms, drop_ms, watchdog: self.watchdog.get() }, self.lease_until.get())
+        (Terms { lease_ms, drop_ms, watchdog: self.watchdog.get(), patience_ms }, self.lease_until.get())
     }
 
     /// A long lease delays the recovery of this node, so it is only for a disk that stays slow. Stalls with quick
     /// heartbeats between them say nothing of the next one.
-    fn lease_needed(&self) -> Duration {
+    fn lease_needed(&self, least: Duration) -> Duration {
         let mut needs = self.latencies.get().map(|latency| latency * LEASE_PER_LATENCY);
         let of_last_two = needs[0].min(needs[1]);
         needs.sort();
         let stays_slow = of_last_two.max(needs[LATENCIES / 2]) > Timing::LEASE;
         match stays_slow && self.beats_in_doubt.get() == 0 {
             true => needs[LATENCIES - 2].min(Timing::LEASE_MAX),
-            false => Timing::LEASE,
+            false => least,
         }
     }
 
@@ -123,6 +157,11 @@ pub(crate) fn lease_of(terms: Terms) -> Duration {
     if terms.lease_ms == 0 { Timing::LEASE } else { from_ms(terms.lease_ms) }
 }
 
+/// The patience that they state, if their writer will rejoin.
+pub(crate) fn patience_of(terms: Terms) -> Option<Duration> {
+    (terms.patience_ms != 0).then(|| from_ms(terms.patience_ms))
+}
+
 /// The time that they state for dropping pages.
 pub(crate) fn drop_time_of(terms: Terms) -> Duration {
     from_ms(terms.drop_ms)
@@ -150,7 +189,7 @@ mod tests {
 
     /// The lease that is stated `at` that time, in a heartbeat which then `takes` so long.
     fn beat(own: &OwnTerms, at_ms: u16, takes_ms: u16) -> u16 {
-        let (terms, _) = own.state(Instant::ZERO + from_ms(at_ms));
+        let (terms, _) = own.state(Instant::ZERO + from_ms(at_ms), None);
         own.confirm(terms, from_ms(takes_ms));
         terms.lease_ms
     }
@@ -182,16 +221,28 @@ mod tests {
     }
 
     #[test]
+    fn a_node_that_rejoins_asks_for_more_time_while_it_is_late_and_never_cuts_a_lease_short() {
+        let own = OwnTerms::default();
+        let state = |at_ms, late_ms| {
+            let haste = Haste::new(&Timing::default(), from_ms(late_ms));
+            let (terms, _) = own.state(Instant::ZERO + from_ms(at_ms), Some(haste));
+            (terms.patience_ms, terms.lease_ms)
+        };
+        assert_eq!([state(0, 50), state(100, 200), state(200, 5000)], [(350, 250), (900, 500), (3000, 500)]);
+        assert_eq!([state(300, 0), state(400, 0), state(500, 0)], [(350, 400), (350, 300), (350, 250)]);
+    }
+
+    #[test]
     fn a_drop_time_counts_from_its_confirmation_until_a_shorter_one_is_sent() {
         let own = OwnTerms::default();
         own.set_drop_time(Duration::from_secs(2));
-        let (terms, _) = own.state(Instant::ZERO);
+        let (terms, _) = own.state(Instant::ZERO, None);
         assert!(!own.is_drop_time_stated());
         own.confirm(terms, Duration::ZERO);
         assert!(own.is_drop_time_stated());
 
         own.set_drop_time(Duration::ZERO);
-        own.state(Instant::ZERO);
+        own.state(Instant::ZERO, None);
         own.set_drop_time(Duration::from_secs(2));
         assert!(!own.is_drop_time_stated());
     }

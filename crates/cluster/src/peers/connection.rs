@@ -126,6 +126,7 @@ impl Peers {
         let shake = handshake::call(&mut stream, &self.me.superblock, self.hello(), peer, Some(keys));
         let protocol = timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(timed_out)??;
         link.borrow_mut().protocol = Some(protocol);
+        link.borrow_mut().last_heard = Some(self.me.clock.now());
         Ok(stream)
     }
 

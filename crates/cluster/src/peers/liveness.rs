@@ -104,6 +104,11 @@ impl Peers {
         self.ask(peer, |link| link.last_beat).unwrap_or_default()
     }
 
+    /// For how long nothing has come from `peer`, if anything ever has.
+    pub fn unheard(&self, peer: NodeId) -> Option<Duration> {
+        self.ask(peer, |link| link.last_heard).flatten().map(|heard| self.me.clock.since(heard))
+    }
+
     /// Whether a caller on this node is waiting for an answer from `peer`.
     pub fn has_open_calls(&self, peer: NodeId) -> bool {
         self.ask(peer, |link| link.calls.values().any(|caller| !caller.is_closed())).unwrap_or(false)

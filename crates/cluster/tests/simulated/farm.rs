@@ -72,6 +72,8 @@ pub struct Farm {
     pub replays_fail: Cell<bool>,
     /// How long a node rests between messages. `None` for an idle farm.
     pub chatter: Cell<Option<Duration>>,
+    /// Whether the nodes that mount from now on say that they will rejoin.
+    pub rejoins: Cell<bool>,
 }
 
 impl Farm {
@@ -96,6 +98,7 @@ impl Farm {
             replay_time: Cell::new(ms(20)),
             replays_fail: Cell::default(),
             chatter: Cell::new(Some(ms(20))),
+            rejoins: Cell::default(),
         });
         format_disk(&farm.connect().await, &farm.superblock).await.unwrap();
         farm.disk.poke(0, &farm.superblock.encode());

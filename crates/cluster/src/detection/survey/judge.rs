@@ -1,0 +1,159 @@
+//! Reading the reports of a survey, and giving its verdict.
+//!
+//! As a rule that waits until every report is final. But if all who would go have asked to be fenced early, and have
+//! themselves found that they reach nobody of the larger side, it comes as soon as they have said so.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{reached, sleep};
+use allmend_format::NodeId;
+use allmend_format::slot::{Maturity, Sample};
+use allmend_format::view::{Roster, State};
+
+use super::sides::Links;
+use super::{JUDGE_PATIENCE, candidates, report_in, survey_time};
+use crate::cluster::Node;
+use crate::liveness::silence::Silence;
+use crate::liveness::terms::patience_for;
+use crate::{Result, Timing};
+
+/// A member that has written this many heartbeats without a break, and no final report, is slow and not paused.
+const BEATS_OF_THE_SLOW: u32 = 6;
+
+/// Judges each survey for which this node is the first of the trusted members.
+pub(crate) async fn judge_surveys(node: Rc<Node>) {
+    let (views, timing) = (&node.me.views, node.me.timing);
+    let own_survey = |roster: &Roster| roster.head.survey.filter(|_| node.peers.ring().is_first);
+    loop {
+        views.wait_for(|roster| own_survey(roster).is_some()).await;
+        let Some(survey) = own_survey(&views.roster()) else { continue };
+        let mut judge = Judge::new(&node, survey);
+        while own_survey(&views.roster()) == Some(survey) {
+            if let Err(error) = judge.deliberate().await {
+                tracing::debug!("cannot judge the survey: {error}");
+            }
+            let is_young = node.me.clock.since(judge.began) < timing.partition_after / 2;
+            sleep(if is_young { timing.tick() / 3 } else { timing.beat }).await;
+        }
+    }
+}
+
+type Reports = BTreeMap<NodeId, Sample>;
+
+struct Judge<'a> {
+    node: &'a Node,
+    survey: u64,
+    began: Duration,
+    silences: BTreeMap<NodeId, Silence>,
+    /// How many heartbeats each has written since it last stood still for longer than a lease allows.
+    beats: BTreeMap<NodeId, u32>,
+    /// How many reports there were at the last look, and how many answers in them.
+    evidence: (usize, usize),
+    evidence_since: Duration,
+}
+
+impl<'a> Judge<'a> {
+    fn new(node: &'a Node, survey: u64) -> Self {
+        let began = node.me.clock.now();
+        let (silences, beats) = Default::default();
+        Self { node, survey, began, silences, beats, evidence: (0, 0), evidence_since: began }
+    }
+
+    /// Reads the reports, and gives the verdict if it is time.
+    async fn deliberate(&mut self) -> Result<()> {
+        let Node { me, unrest, .. } = self.node;
+        let roster = me.views.roster();
+        let candidates = candidates(&roster);
+        let mut reports = self.read_reports(&candidates).await?;
+        let evidence = (reports.len(), reports.values().map(|report| report.heard.len()).sum());
+        if evidence != self.evidence {
+            (self.evidence, self.evidence_since) = (evidence, me.clock.now());
+        }
+        if reports.len() == candidates.len() && Links::new(&candidates, &reports, Maturity::Begun).is_whole()
+        {
+            return self.close(&[]).await;
+        }
+        if let Some(losers) = self.early_losers(&roster, &candidates, &reports) {
+            reached("nodes that will rejoin were evicted early");
+            return self.close(&losers).await;
+        }
+
+        // On a busy farm answers come slowly, and nobody is evicted while they still do. Those
+        // who do not report are dead or paused, and `watch` will soon have dealt with them.
+        reports.retain(|_, report| report.maturity == Maturity::Final);
+        let is_settled =
+            me.clock.since(self.evidence_since) >= (me.timing.partition_after / 2).mul_f64(unrest.stretch());
+        let is_late = me.clock.since(self.began) >= survey_time(self.node, candidates.len()) * JUDGE_PATIENCE;
+        if !(is_late || (is_settled && reports.len() == candidates.len())) {
+            return Ok(());
+        }
+        // One that beats too slowly to finish its report is judged by whether it has answered those who did finish.
+        let is_slow = |node: &NodeId| self.beats.get(node).is_some_and(|beats| *beats >= BEATS_OF_THE_SLOW);
+        let judged =
+            Vec::from_iter(candidates.into_iter().filter(|node| reports.contains_key(node) || is_slow(node)));
+        self.close(&Links::new(&judged, &reports, Maturity::Final).losers()).await
+    }
+
+    /// Those who are cut off from at least half of the members, if every one of them may be evicted now.
+    fn early_losers(&self, roster: &Roster, candidates: &[NodeId], reports: &Reports) -> Option<Vec<NodeId>> {
+        let Node { me, unrest, .. } = self.node;
+        // The cut is about as old as a suspicion when the survey opens.
+        let age = me.clock.since(self.began) + me.timing.suspect_after;
+        let may_go = |node: &NodeId| {
+            let patience = self.silences[node].stated_patience();
+            reports.get(node).is_some_and(|report| report.maturity >= Maturity::Early)
+                && patience.is_some_and(|patience| {
+                    age >= patience.max(patience_for(&me.timing, me.clock.lateness()))
+                })
+        };
+        if unrest.stretch() > 1.0 || !candidates.iter().any(may_go) {
+            return None;
+        }
+        let present = Vec::from_iter(
+            candidates.iter().copied().filter(|node| roster.trusts(*node) || reports.contains_key(node)),
+        );
+        let losers = Links::new(&present, reports, Maturity::Early).cut_off_cleanly()?;
+        losers.iter().all(may_go).then_some(losers)
+    }
+
+    /// The reports of those candidates that are beating.
+    async fn read_reports(&mut self, candidates: &[NodeId]) -> Result<Reports> {
+        let Node { me, unrest, .. } = self.node;
+        let began = me.clock.now();
+        let pulses = me.pulses(candidates).await?;
+        let report = |node: &NodeId| {
+            let silence = self.silences.entry(*node).or_insert_with(|| Silence::new(me));
+            let beats = self.beats.entry(*node).or_default();
+            *beats += u32::from(silence.observe(me, &pulses[&node.slot]));
+            silence.lasted_until(began);
+            if silence.length() >= Timing::LEASE + Timing::LEASE_MARGIN {
+                *beats = 0;
+            }
+            let report = report_in(pulses[&node.slot].as_ref()?, *node, self.survey, candidates)?;
+            (silence.length() < me.timing.suspect_after.mul_f64(unrest.stretch())).then_some((*node, report))
+        };
+        Ok(candidates.iter().filter_map(report).collect())
+    }
+
+    async fn close(&self, losers: &[NodeId]) -> Result<()> {
+        let verdict = |roster: &mut Roster| {
+            if roster.head.survey == Some(self.survey) {
+                roster.head.survey = None;
+                losers.iter().for_each(|loser| roster.shift(*loser, &State::EVICTABLE, State::Evicted));
+            }
+        };
+        if self.node.me.views.edit(verdict).await? {
+            if losers.is_empty() {
+                reached("a survey found the network whole");
+                tracing::info!("the survey is over, and every node stays");
+            } else {
+                reached("a survey ended in evictions");
+                let names = losers.iter().map(NodeId::to_string).collect::<Vec<_>>().join(", ");
+                tracing::warn!("the network is split; the largest side goes on without node {names}");
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,53 @@
+//! Ending a partition: nodes that all beat on the disk, but cannot all reach each other.
+//!
+//! Whoever notices opens a *survey* in the view. Every member then calls some *witnesses*, and writes in its heartbeat
+//! who has answered (`report`). One member reads all the reports (`judge`), finds the largest side (`sides`), and evicts
+//! those that are cut off from it. It need not be on that side, since it works through the disk. The verdict closes the
+//! survey in the same compare-and-write, so a survey has only one. Nothing here bears on safety.
+
+mod judge;
+mod report;
+mod sides;
+
+use std::time::Duration;
+
+use allmend_format::Feature;
+use allmend_format::NodeId;
+use allmend_format::slot::{Heartbeat, Maturity, SAMPLE_MAX, Sample};
+use allmend_format::view::{Roster, State};
+pub(crate) use judge::judge_surveys;
+pub(crate) use report::take_part_in_surveys;
+
+use crate::cluster::Node;
+
+/// Calling many takes longer.
+const TIME_PER_CALL: Duration = Duration::from_millis(10);
+
+/// After this many times a survey's length, the judge goes by the reports that it has.
+const JUDGE_PATIENCE: u32 = 3;
+
+fn candidates(roster: &Roster) -> Vec<NodeId> {
+    roster.members().filter(|(_, state)| State::EVICTABLE.contains(state)).map(|(node, _)| node).collect()
+}
+
+/// Whether a report may cover only some of the members. An older release takes the rest for unreachable.
+fn may_sample(node: &Node) -> bool {
+    node.me.features.get().is_active(Feature::EarlyFences)
+}
+
+/// How long an answer may take, for one who has so many `members` to call.
+fn survey_time(node: &Node, members: usize) -> Duration {
+    let calls = if may_sample(node) { members.min(SAMPLE_MAX) } else { members };
+    (node.me.timing.partition_after + TIME_PER_CALL * calls as u32).mul_f64(node.unrest.stretch())
+}
+
+/// The report on `survey` in the `heartbeat` of `writer`, in either of its forms.
+fn report_in(heartbeat: &Heartbeat, writer: NodeId, survey: u64, candidates: &[NodeId]) -> Option<Sample> {
+    let of_all = heartbeat.reach.as_ref().map(|reach| {
+        let others = candidates.iter().filter(|other| **other != writer).map(|other| other.slot);
+        let (heard, unheard) = others.partition(|slot| reach.answered.contains(*slot));
+        let maturity = if reach.is_final { Maturity::Final } else { Maturity::Begun };
+        Sample { survey: reach.survey, maturity, heard, unheard }
+    });
+    of_all.or_else(|| heartbeat.sample.clone()).filter(|report| report.survey == survey)
+}

@@ -1,0 +1,160 @@
+//! Nodes that will rejoin are fenced early: when they are silent, and only then.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_cluster::{Config, wait_for_peers};
+use allmend_disk::{ControllerState, Faults};
+use allmend_env::sim::{self, Host};
+use allmend_env::{random, sleep};
+
+use crate::farm::{Farm, ms, pick, simulate, until};
+
+/// A farm of such nodes, busy or idle, that has calmed down after its start.
+async fn start(nodes: usize, controllers: u16) -> Rc<Farm> {
+    let farm = Farm::format_array(nodes as u16 + 2, controllers).await;
+    farm.rejoins.set(true);
+    farm.chatter.set(pick(&[None, Some(ms(20))]));
+    farm.mount_all(0..nodes).await;
+    sleep(ms(2000 + random() % 100)).await;
+    farm
+}
+
+/// How long it takes until a member that stays has none of the `victims` in its view.
+async fn time_until_gone(farm: &Farm, victims: &[usize]) -> Duration {
+    let witness = farm.node(farm.members().into_iter().find(|index| !victims.contains(index)).unwrap());
+    let victims = Vec::from_iter(victims.iter().map(|index| farm.node(*index).me()));
+    until("they are gone", || victims.iter().all(|node| witness.view().standing(*node).is_none())).await
+}
+
+fn split(farm: &Farm, nodes: usize, few: &[usize]) {
+    for (a, b) in few.iter().flat_map(|a| (0..nodes).filter(|b| !few.contains(b)).map(move |b| (*a, b))) {
+        sim::cut(farm.host(a), farm.host(b));
+        sim::cut(farm.host(b), farm.host(a));
+    }
+}
+
+#[test]
+fn two_deaths_of_any_kind_cost_half_a_second() {
+    simulate(24, async || {
+        let nodes = pick(&[3, 8, 8, 64]);
+        let farm = start(nodes, pick(&[1, 2])).await;
+        let first = random() as usize % nodes;
+        let victims = [first, (first + 1 + random() as usize % (nodes - 1)) % nodes];
+        victims.iter().for_each(|index| pick(&[Host::kill, Host::pause, Host::power_off])(farm.host(*index)));
+        let took = time_until_gone(&farm, &victims).await;
+        assert!(took < ms(500), "it took {took:?}");
+        assert_eq!(farm.members().iter().filter(|index| !victims.contains(index)).count(), nodes - 2);
+    });
+}
+
+#[test]
+fn a_node_that_cannot_rejoin_keeps_all_its_patience_among_those_that_can() {
+    simulate(8, async || {
+        let farm = start(4, 1).await;
+        farm.rejoins.set(false);
+        farm.mount_all([4]).await;
+        farm.host(4).pause();
+        sleep(ms(2500)).await;
+        farm.host(4).resume();
+        sleep(ms(1000)).await;
+        split(&farm, 5, &[4]);
+        sleep(ms(1800)).await;
+        sim::mend_all();
+        sleep(ms(5000)).await;
+        assert_eq!(farm.members().len(), 5);
+    });
+}
+
+#[test]
+fn a_split_costs_a_second_and_the_larger_side_nobody() {
+    simulate(32, async || {
+        let (nodes, count) = pick(&[(3, 1), (8, 1), (8, 3), (64, 1), (64, 2), (64, 31)]);
+        let farm = start(nodes, 1).await;
+        let first = random() as usize % nodes;
+        let few = Vec::from_iter((0..count).map(|step| (first + step * 5) % nodes));
+        split(&farm, nodes, &few);
+        let took = time_until_gone(&farm, &few).await;
+        assert!(took < ms(1000), "it took {took:?}");
+        sleep(ms(4000)).await;
+        assert_eq!(farm.members(), Vec::from_iter((0..nodes).filter(|index| !few.contains(index))));
+    });
+}
+
+#[test]
+fn a_short_failure_of_the_whole_network_or_of_one_link_costs_nobody_its_place() {
+    simulate(16, async || {
+        let farm = start(6, 1).await;
+        farm.chatter.set(Some(ms(20)));
+        match pick(&[true, false]) {
+            true => (0..6).for_each(|index| split(&farm, 6, &[index])),
+            false => sim::cut(farm.host(1), farm.host(4)),
+        }
+        sleep(ms(1200)).await;
+        sim::mend_all();
+        sleep(ms(6000)).await;
+        assert_eq!(farm.members().len(), 6);
+    });
+}
+
+#[test]
+fn no_trouble_of_the_disk_gets_one_fenced() {
+    simulate(64, async || {
+        let farm = start(6, 2).await;
+        for _ in 0..4 {
+            let length = ms(pick(&[200, 400, 900, 1900, 5000]));
+            match random() % 6 {
+                0 => farm.disk.stall(length),
+                1 => farm.disk.stall_unevenly(length, length),
+                2 => farm.disk.crash(),
+                3 => farm.disk.set_controller(pick(&[0, 1]), ControllerState::Hung),
+                4 => farm.disk.set_faults(Faults { spike_rate: 0.2, spike_ms: 800, ..Faults::default() }),
+                _ => sim::cut(farm.host(random() as usize % 6), farm.disk.host()),
+            }
+            sleep(length).await;
+            if !farm.disk.host().is_running() {
+                farm.disk.restart();
+            }
+            (0..2).for_each(|number| farm.disk.set_controller(number, ControllerState::Optimized));
+            farm.disk.set_faults(Faults::default());
+            sim::mend_all();
+            sleep(ms(pick(&[3000, 15_000]))).await;
+        }
+        assert_eq!(farm.members().len(), 6);
+    });
+}
+
+#[test]
+fn a_node_that_is_starved_more_and_more_asks_for_more_time() {
+    simulate(8, async || {
+        let farm = start(4, 1).await;
+        for pause_ms in [200, 200, 350, 350, 600, 900, 1500, 2000] {
+            farm.host(2).pause();
+            sleep(ms(pause_ms)).await;
+            farm.host(2).resume();
+            sleep(ms(300)).await;
+        }
+        assert_eq!(farm.members().len(), 4);
+    });
+}
+
+#[test]
+fn a_successor_waits_for_those_that_it_cannot_reach_but_not_for_the_dead() {
+    simulate(8, async || {
+        let farm = start(5, 1).await;
+        split(&farm, 5, &[4]);
+        time_until_gone(&farm, &[4]).await;
+        let its_farm = farm.clone();
+        let wait = farm.host(4).spawn(async move {
+            wait_for_peers(&its_farm.connect().await, &its_farm.superblock, &Config::default()).await
+        });
+        sleep(ms(5000)).await;
+        assert!(!wait.is_finished());
+        match pick(&[true, false]) {
+            true => sim::mend_all(),
+            false => (0..4).for_each(|index| farm.host(index).power_off()),
+        }
+        assert!(until("it goes ahead", || wait.is_finished()).await < ms(1000));
+        wait.await.unwrap();
+    });
+}
