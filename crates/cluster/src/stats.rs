@@ -1,5 +1,7 @@
 //! Counters of what this node has done as a member.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 
 /// What one node has done since it joined.
@@ -7,6 +9,8 @@ use serde::Serialize;
 pub struct Stats {
     /// Messages, calls and replies sent to other nodes.
     pub messages_sent: u64,
+    /// The messages and calls among those, by channel.
+    pub channels: BTreeMap<u8, u64>,
     /// Those received from other nodes.
     pub messages_received: u64,
     /// Writes to peers' sockets. Each carries all that was waiting.

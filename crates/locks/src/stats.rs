@@ -39,6 +39,8 @@ pub struct Stats {
     pub batches: u64,
     /// Messages sent, by kind.
     pub messages: BTreeMap<&'static str, u64>,
+    /// Requests made, by the space of their keys: for shared locks, and for exclusive ones.
+    pub requests: BTreeMap<u8, [u64; 2]>,
     /// Locks held now.
     pub cached: usize,
     /// Keys known as a holder: held, pinned or asked for.

@@ -164,8 +164,12 @@ impl Peers {
             }
             return;
         }
-        self.me
-            .count(|stats| stats.messages_sent += u64::from(!matches!(item, Item::Probe | Item::Challenge)));
+        self.me.count(|stats| {
+            stats.messages_sent += u64::from(!matches!(item, Item::Probe | Item::Challenge));
+            if let Item::Message { channel, .. } | Item::Call { channel, .. } = item {
+                *stats.channels.entry(channel.0).or_default() += 1;
+            }
+        });
         self.reach(to, |link| {
             also(link);
             if let Some(path) = critical_path::current() {

@@ -312,6 +312,7 @@ impl Lock<'_> {
         }
         self.close_ticket();
         self.books.last_ticket.0 += 1;
+        self.post.stats.requests.entry(self.key.space).or_default()[mode as usize] += 1;
         let request = Request { ticket: self.books.last_ticket, mode, urge };
         let obstacle = Obstacle { node: self.post.placement.first_keeper(self.partition), stalled: false };
         self.traffic().asking =
