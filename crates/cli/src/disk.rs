@@ -15,7 +15,7 @@ use clap::{Subcommand, ValueEnum};
 use serde_json::{Map, Value};
 
 use crate::connect::read_chap;
-use crate::process::{keep_freed_memory, quit_signal, raise_priority};
+use crate::process::{quit_signal, raise_priority};
 
 /// Serve a shared disk over iSCSI, inject faults into it, and measure it.
 #[derive(clap::Args)]
@@ -222,7 +222,6 @@ pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
     match action {
         Action::Serve(args) => {
             raise_priority();
-            keep_freed_memory();
             allmend_env::block_on(serve(args))?;
         }
         Action::Faults { served, preset, mut changes } => {

@@ -18,7 +18,7 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use crate::connect::DiskArgs;
-use crate::process::{QuitSignals, keep_freed_memory, quit_signal, raise_file_limit, raise_priority};
+use crate::process::{QuitSignals, quit_signal, raise_file_limit, raise_priority};
 use crate::{leaving, size};
 
 const EXAMPLES: &str = "\
@@ -151,7 +151,6 @@ pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
     raise_priority();
-    keep_freed_memory();
     check(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
     if args.seal && !allmend_mount::is_dead(&args.dir) {
         seal(&args.dir);

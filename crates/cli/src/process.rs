@@ -10,6 +10,11 @@ use tokio::signal::unix::{Signal, SignalKind, signal};
 /// The variable that holds the log's filter.
 pub const LOG_FILTER: &str = "ALLMEND_LOG";
 
+/// A node is woken for a few microseconds at a time, and mostly waits for memory. This allocator keeps the heap in huge pages,
+/// and uses large buffers again. See `journal/decisions/cost-of-an-operation.md`.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// A large cluster takes more sockets than the usual 1,024 files.
 pub fn raise_file_limit() {
     let limit = getrlimit(Resource::Nofile);
@@ -23,17 +28,6 @@ pub fn raise_priority() {
     if getpriority_process(None) == Ok(0) {
         // Only root may.
         let _ = setpriority_process(None, -10);
-    }
-}
-
-/// Has the allocator use large buffers again. A fresh megabyte costs five times as much in page faults as to fill it does.
-#[allow(unsafe_code, reason = "only the C library can be told")]
-pub fn keep_freed_memory() {
-    #[cfg(target_env = "gnu")]
-    // SAFETY: it changes two limits, under the allocator's lock.
-    unsafe {
-        libc::mallopt(libc::M_MMAP_THRESHOLD, 4 << 20);
-        libc::mallopt(libc::M_TRIM_THRESHOLD, 64 << 20);
     }
 }
 
