@@ -7,4 +7,5 @@ pub mod procfs;
 pub mod purposes;
 pub mod submissions;
 pub mod syscall;
+pub mod workers;
 pub mod writers;

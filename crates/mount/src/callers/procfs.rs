@@ -116,11 +116,6 @@ pub(crate) fn process_of(thread: u32) -> Option<u32> {
     numbers(&read(thread, "status")?, "Tgid:")?.first().copied()
 }
 
-/// See [`Kernel::is_ring_worker`](allmend_fuse::Kernel::is_ring_worker). Its name is read, since `stat` can wait for an `execve`.
-pub fn is_ring_worker(thread: u32) -> bool {
-    read(thread, "comm").is_some_and(|name| name.starts_with(b"iou-wrk-"))
-}
-
 /// How many threads on this machine are running, or waiting for a processor.
 pub fn runnable_threads() -> Option<usize> {
     let load = std::fs::read_to_string("/proc/loadavg").ok()?;

@@ -35,6 +35,7 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::callers::priority::{LOAN, Loan};
 use crate::callers::procfs::{self, Procfs};
+use crate::callers::workers::Workers;
 use crate::callers::{purposes, syscall, writers};
 use crate::device::board::{Board, List};
 use crate::device::notifier::Notifier;
@@ -56,6 +57,7 @@ pub struct Device {
     timeouts: Timeouts,
     notifier: Notifier,
     procfs: Procfs,
+    workers: Workers,
     pub board: Rc<Board>,
     own_calls: OwnCalls,
     connection: Connection,
@@ -78,6 +80,7 @@ impl Device {
             timeouts: Timeouts::new()?,
             notifier,
             procfs,
+            workers: Workers::default(),
             board: Board::new()?,
             own_calls,
             connection,
@@ -193,7 +196,7 @@ impl Kernel for Device {
     }
 
     fn is_ring_worker(&self, thread: u32) -> bool {
-        procfs::is_ring_worker(thread)
+        self.workers.contains(thread)
     }
 
     fn uses_direct_descriptor(&self, write: Write) -> LocalBoxFuture<'static, bool> {
