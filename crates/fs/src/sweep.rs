@@ -34,6 +34,14 @@ impl space::Files for Fs {
 }
 
 impl Fs {
+    /// Says that this node's kernel has forgotten `file`. If that has no name, and no other node has ever asked for it, nobody
+    /// is left to use its grace. Freed before the next checkpoint, it costs neither a write of its inode nor a tombstone.
+    pub fn note_forgotten(&self, file: FileId) {
+        if self.journal.never_home(file.block()) && self.locks.is_unheard_of(Lock::File(file).key()) {
+            self.orphans.end_grace(file);
+        }
+    }
+
     /// Trims the file, unlists it or deletes it, as far as one transaction goes.
     async fn work_off_step(&self, locked: &Exclusive) -> Result<Outcome> {
         self.resolve_by_looking(locked).await?;

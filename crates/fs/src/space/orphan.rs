@@ -89,6 +89,13 @@ impl Orphans {
         self.schedule(file, RETRY_MAX);
     }
 
+    /// Has the next sweep look at `file`, if that is only waiting out its grace.
+    pub fn end_grace(&self, file: FileId) {
+        if self.nameless.borrow().contains(&file) {
+            self.schedule(file, ROUND);
+        }
+    }
+
     /// Notes that `file` has nothing to free for as long as it is open.
     pub fn note_nameless(&self, file: FileId) {
         self.nameless.borrow_mut().insert(file);

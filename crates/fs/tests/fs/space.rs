@@ -70,6 +70,40 @@ fn an_unlinked_file_lives_while_it_is_open_elsewhere_and_goes_when_that_node_die
 }
 
 #[test]
+fn a_scratch_file_that_its_kernel_has_forgotten_never_goes_home() {
+    on_volume(256 * MIB, async |rig| {
+        let work = rig.mount().await.run(async |fs| {
+            let before = fs.stats().journal.home_blocks;
+            for _ in 0..200 {
+                let file = put(fs, fs.root(), "scratch", &noise(1, 8192)).await.unwrap();
+                fs.unlink(fs.root(), b"scratch").await.unwrap();
+                fs.note_forgotten(file);
+            }
+            env::sleep(Duration::from_secs(5)).await;
+            let written = fs.stats().journal.home_blocks - before;
+            assert!(written < 100, "{written} blocks went home");
+        });
+        work.await;
+    });
+}
+
+#[test]
+fn a_file_that_another_node_has_found_keeps_its_grace() {
+    on_volume(256 * MIB, async |rig| {
+        let (remover, finder) = (rig.mount().await, rig.mount().await);
+        let file = remover.run(async |fs| put(fs, fs.root(), "f", b"text").await.unwrap()).await;
+        finder.run(async move |fs| assert_eq!(find(fs, fs.root(), "f").await, Some(file))).await;
+        let remove = remover.run(async move |fs| {
+            fs.unlink(fs.root(), b"f").await.unwrap();
+            fs.note_forgotten(file);
+            env::sleep(Duration::from_millis(500)).await;
+        });
+        remove.await;
+        finder.run(async move |fs| assert_eq!(contents(fs, file).await, b"text")).await;
+    });
+}
+
+#[test]
 fn space_that_only_the_dead_could_free_is_waited_for() {
     on_volume(256 * MIB, async |rig| {
         let nodes = [rig.mount().await, rig.mount().await, rig.mount().await];
