@@ -68,6 +68,9 @@ impl Protocols {
     /// The first in which two peers make sure that they have the same disk, and not a copy of it.
     pub const SAME_DISK: u16 = 8;
 
+    /// The first in which a node keeps another's advisory locks and pins for that one's successor.
+    pub const TRUSTS: u16 = 10;
+
     /// The newest version in both ranges, if there is one.
     pub fn agree(self, other: Self) -> Option<u16> {
         Some(self.newest.min(other.newest)).filter(|version| *version >= self.oldest.max(other.oldest))

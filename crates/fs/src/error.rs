@@ -71,6 +71,10 @@ pub enum Error {
     Disk(#[from] allmend_device::Error),
     #[error("a lock cannot be had until somebody has seen to the disk; the nodes' logs say why")]
     Blocked,
+    #[error(
+        "no other node can keep this one's locks meanwhile; try again once one of this release is mounted"
+    )]
+    NoTrustee,
     #[error("this node has stopped")]
     Stopped,
 }
@@ -110,6 +114,7 @@ impl Error {
             // Programs such as `mv` then copy instead.
             Self::TooDeep => libc::EXDEV,
             Self::TooManyLocks => libc::ENOLCK,
+            Self::NoTrustee => libc::EBUSY,
             Self::Interrupted => libc::EINTR,
             Self::Stale | Self::Displaced | Self::LeaseVoid | Self::Contended => libc::ESTALE,
             Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Blocked | Self::Stopped => {

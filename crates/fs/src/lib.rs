@@ -61,7 +61,7 @@ use serde::de::DeserializeOwned;
 
 pub use acl::acl_of_mode;
 pub use admin::{FileAtRest, GroupAtRest, order_features, order_growth};
-pub use advisory::{Claim, LOCKS_PER_USER_MAX, Locker};
+pub use advisory::{Bequest, Claim, LOCKS_PER_USER_MAX, Locker, TRUST_TIME};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;

@@ -32,6 +32,9 @@ pub struct Config {
     pub cache_bytes: usize,
     /// When free space goes back to a thin disk.
     pub unmapping: Unmapping,
+    /// Whether it takes over a mount whose programs have files open. It then frees no orphan before
+    /// [`Fs::reopened`] or [`Fs::inherit`].
+    pub is_successor: bool,
 }
 
 impl Default for Config {
@@ -41,6 +44,7 @@ impl Default for Config {
             journal: Default::default(),
             cache_bytes: 512 << 20,
             unmapping: Default::default(),
+            is_successor: false,
         }
     }
 }
@@ -62,6 +66,7 @@ impl Fs {
         superblock.features.check_known()?;
         let mounted = Rc::new(RefCell::new(Weak::new()));
         let replay = replayer(disk.clone(), mounted.clone());
+        let rejoins = config.cluster.rejoins;
         let cluster = Cluster::join(disk.clone(), superblock, config.cluster, replay).await?;
         // The volume may have grown meanwhile. From now on this node is in the view, and is told.
         let superblock = read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
@@ -82,6 +87,8 @@ impl Fs {
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
         let fs =
             Rc::new_cyclic(|this| Self::new(this, superblock, disk, cluster, journal, config.cache_bytes));
+        fs.orphans.spared.rejoins.set(rejoins);
+        fs.orphans.spared.is_in_transit.set(config.is_successor);
         mounted.replace(Rc::downgrade(&fs));
         let watched = fs.clone();
         let watchdog = env::spawn(async move { watched.cluster.stop(watched.journal.failed().await) });
@@ -158,6 +165,7 @@ impl Fs {
             env::spawn(self.allocator().tend_quarantine()),
             env::spawn(self.allocator().feed_waiters()),
             env::spawn(self.allocator().lead_reclaims()),
+            env::spawn(self.allocator().follow_deaths()),
             env::spawn(self.allocator().sweep_orphans()),
             env::spawn(self.allocator().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),
@@ -171,6 +179,7 @@ impl Fs {
     /// Background work ends first, and the search for space last, since all else may be waiting for that.
     pub async fn unmount(&self) -> Result<()> {
         let unmount = async {
+            self.outlast_trusts().await;
             self.turns.begin_leaving();
             let synced = self.sync().await;
             self.turns.outlast_background().await;

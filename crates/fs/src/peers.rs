@@ -85,6 +85,12 @@ pub const JOIN_LINE: Channel = Channel(46);
 /// That waiter has had its try, or has given up.
 pub const LEAVE_LINE: Channel = Channel(47);
 
+/// Keep these locks and open files for my successor. Will you?
+pub const ENTRUST: Channel = Channel(130);
+
+/// Let go of them. Have you had them until now?
+pub const END_TRUST: Channel = Channel(131);
+
 /// Read the superblock again.
 pub const GROWN: Channel = Channel(40);
 

@@ -13,7 +13,7 @@ use crate::{Fs, Lock, Result};
 
 impl space::Files for Fs {
     fn is_open(&self, file: FileId) -> bool {
-        self.is_open(file)
+        self.is_open_or_in_trust(file)
     }
 
     fn unplaced_blocks(&self) -> u64 {
@@ -61,9 +61,12 @@ impl Fs {
             env::reached("an orphan was still open");
             self.orphans.note_nameless(file);
             // To ask a silent node would hold up the sweep.
-            let is_sure =
-                self.is_open(file) || !is_stalled(&self.cluster.view()) && self.seems_open(file).await?;
+            let is_sure = self.is_open_or_in_trust(file)
+                || !is_stalled(&self.cluster.view()) && self.seems_open(file).await?;
             return Ok(if is_sure { Outcome::InUse } else { Outcome::InDoubt });
+        } else if !fields.has(Flag::Deleting) && self.is_spared(file) {
+            env::reached("an orphan was spared for a successor");
+            return Ok(Outcome::InDoubt);
         } else {
             if fields.has(Flag::Described) {
                 let Some(guard) = self.try_end_access(file).await? else { return Ok(Outcome::InUse) };
@@ -103,6 +106,6 @@ impl Fs {
     }
 
     async fn is_open_anywhere(&self, file: &Exclusive) -> Result<bool> {
-        Ok(self.is_open(file.id) || self.locks.pinned_elsewhere(file.guard()).await?)
+        Ok(self.is_open_or_in_trust(file.id) || self.locks.pinned_elsewhere(file.guard()).await?)
     }
 }

@@ -150,6 +150,7 @@ impl Mount {
 
     async fn mount(&self, farm: &Farm) -> Result<Rc<Fs>, VolumeError> {
         let config = allmend_fs::Config {
+            is_successor: false,
             cluster: allmend_cluster::Config { name: self.host.name(), ..Default::default() },
             journal: farm.scenario.journal.clone(),
             cache_bytes: farm.scenario.cache_bytes,

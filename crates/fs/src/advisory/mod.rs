@@ -1,7 +1,8 @@
 //! `flock` and `fcntl` locks across nodes.
 //!
 //! A lock is recorded only on the node whose program holds it. So unlocking sends nothing, and a node's
-//! locks end with it: once it is fenced and its lease is out, nobody asks it any more.
+//! locks end with it: once it is fenced and its lease is out, nobody asks it any more. Only an upgrade
+//! passes them on (see `bequest`).
 //!
 //! To add a lock, a node takes the file's *turn*, a cluster lock, and asks the nodes that have the turn
 //! pinned whether they hold anything in the way. A node pins it for as long as it holds any lock on the
@@ -10,10 +11,12 @@
 //!
 //! The turn is held only while asking, never while waiting for a lock and never with another cluster lock.
 
+mod bequest;
 mod intervals;
 mod line;
 mod quota;
 mod table;
+mod trust;
 mod waits;
 mod wal_index;
 
@@ -28,11 +31,13 @@ use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use tokio::sync::oneshot;
 
+pub use self::bequest::Bequest;
 use self::line::Line;
 pub use self::quota::LOCKS_PER_USER_MAX;
 use self::quota::Quota;
 pub use self::table::{Claim, Locker};
 use self::table::{Origin, Table, Ticket};
+pub use self::trust::TRUST_TIME;
 use crate::data::AdvisoryLocks;
 use crate::peers::OBSTACLE;
 use crate::{Error, Fs, Handle, Lock, Result, interrupt};
@@ -47,6 +52,7 @@ pub(crate) struct Advisory {
     quota: RefCell<Quota>,
     last_ticket: Cell<Ticket>,
     contested: wal_index::Contested,
+    trusts: trust::Trusts,
 }
 
 /// One file on which this node holds locks.
@@ -98,6 +104,13 @@ impl Handle {
 /// A lock in the way, and the node that has it if that is another.
 struct Obstacle(Claim, Option<NodeId>);
 
+fn obstacle_in(table: &Table, is_wal_index: bool, wanted: &Claim, origin: Origin) -> Option<Claim> {
+    if is_wal_index && origin == Origin::Elsewhere && wanted.bytes == wal_index::IN_USE {
+        return table.obstacle(&wanted.exclusive(), origin).map(Claim::exclusive);
+    }
+    table.obstacle(wanted, origin).cloned()
+}
+
 impl Advisory {
     /// Changes the table of `file`, and wakes those who wait on it. An empty table is dropped with its pin.
     /// `None` if the file has no table.
@@ -118,11 +131,8 @@ impl Advisory {
 
     fn obstacle(&self, file: FileId, wanted: &Claim, origin: Origin) -> Option<Claim> {
         let files = self.files.borrow();
-        let Locked { table, is_wal_index, .. } = files.get(&file)?;
-        if *is_wal_index && origin == Origin::Elsewhere && wanted.bytes == wal_index::IN_USE {
-            return table.obstacle(&wanted.exclusive(), origin).map(Claim::exclusive);
-        }
-        table.obstacle(wanted, origin).cloned()
+        let own = files.get(&file).and_then(|it| obstacle_in(&it.table, it.is_wal_index, wanted, origin));
+        own.or_else(|| self.trusts.obstacle(file, wanted))
     }
 
     fn next_ticket(&self) -> Ticket {
@@ -176,12 +186,17 @@ impl Fs {
             self.advisory.files.borrow_mut().entry(file).or_insert_with(new).is_wal_index |=
                 self.marks_wal_index(file, claim);
         }
-        let locking = handle.locking.get_or_init(|| {
-            Box::new(Locking { fs: self.this.clone(), file, ticket: self.advisory.next_ticket() })
-        });
-        let add = |table: &mut Table, quota: &mut Quota| table.add(claim.clone(), locking.ticket(), quota);
+        let ticket = self.ticket_of(handle);
+        let add = |table: &mut Table, quota: &mut Quota| table.add(claim.clone(), ticket, quota);
         self.advisory.change(file, add).expect("nothing has been awaited since the table was seen")?;
         Ok(None)
+    }
+
+    /// The ticket of the locks that are taken through `handle`. They end with it.
+    fn ticket_of(&self, handle: &Handle) -> Ticket {
+        let new =
+            || Locking { fs: self.this.clone(), file: handle.file(), ticket: self.advisory.next_ticket() };
+        handle.locking.get_or_init(|| Box::new(new())).ticket()
     }
 
     /// Whether `claim` is for more than its locker has. An `flock` then gives up what it has.
@@ -255,5 +270,6 @@ impl Fs {
             fs.advisory.obstacle(file, &claim, Origin::Elsewhere)
         });
         self.serve_lines();
+        self.serve_trusts();
     }
 }

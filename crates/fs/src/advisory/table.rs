@@ -123,6 +123,17 @@ impl Table {
         Ok(())
     }
 
+    /// Enters a claim from another table as it is, whatever its user's quota.
+    pub fn add_regardless(&mut self, claim: Claim, ticket: Ticket, quota: &mut Quota) {
+        if self.overlapping(claim.locker, &claim.bytes).next().is_none() {
+            self.insert(claim, ticket, quota);
+        }
+    }
+
+    pub fn claims(&self) -> impl Iterator<Item = &(Claim, Ticket)> {
+        self.claims.values()
+    }
+
     /// Takes `bytes` out of the locks of `locker`. It can fail only if that would split one in two, and then
     /// nothing has changed.
     pub fn cut(&mut self, locker: Locker, bytes: &Range<u64>, quota: &mut Quota) -> Result<()> {

@@ -160,6 +160,7 @@ impl Allocator {
                 }
                 Entry::Orphan(file) => {
                     other.unlist(file);
+                    self.orphans.spared.note_open(file);
                     self.orphans.list(&mut own, file, None);
                 }
             }
@@ -176,7 +177,10 @@ impl Allocator {
         for entry in ledger.entries() {
             match entry {
                 Entry::Space(extent) => self.pool.add(extent),
-                Entry::Orphan(file) => self.orphans.schedule(file, Duration::ZERO),
+                Entry::Orphan(file) => {
+                    self.orphans.spared.note_open(file);
+                    self.orphans.schedule(file, Duration::ZERO);
+                }
             }
         }
         if ledger.head().is_some_and(Block::has_unmapped_journal) {

@@ -20,6 +20,7 @@ mod reclaim;
 mod room;
 mod runs;
 mod shortage;
+mod spared;
 mod tend;
 mod thin;
 mod trade;

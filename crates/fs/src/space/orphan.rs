@@ -22,6 +22,7 @@ use tokio::sync::{Notify, Semaphore};
 use super::Allocator;
 use super::groups::{Busy, is_stalled};
 use super::lock_waits::without_file_locks;
+use super::spared::Spared;
 use super::{Ledger, Prize};
 use crate::{Error, Interrupt, Lock, Result};
 
@@ -53,12 +54,13 @@ pub(crate) struct Orphans {
     in_doubt: RefCell<FxHashSet<FileId>>,
     /// Admits the tasks that fetch the locks which a sweep did not have.
     fetches: Semaphore,
+    pub spared: Spared,
 }
 
 impl Default for Orphans {
     fn default() -> Self {
-        let (queue, listed, turn, left, nameless, in_doubt) = Default::default();
-        Self { queue, listed, turn, left, nameless, in_doubt, fetches: Semaphore::new(SWEEP_WIDTH) }
+        let (queue, listed, turn, left, nameless, in_doubt, spared) = Default::default();
+        Self { queue, listed, turn, left, nameless, in_doubt, spared, fetches: Semaphore::new(SWEEP_WIDTH) }
     }
 }
 
@@ -137,7 +139,7 @@ pub(crate) enum Outcome {
     Progress,
     /// It is open somewhere.
     InUse,
-    /// It may be (see [`Orphans::is_in_doubt`]).
+    /// It may be (see [`Orphans::is_in_doubt`]), or may be again soon (see `spared`).
     InDoubt,
     /// Its lock was not to be had.
     Away,
@@ -240,6 +242,11 @@ impl Allocator {
             Ok(Outcome::InDoubt | Outcome::Away) => self.orphans.in_doubt.borrow_mut().insert(file),
             _ => self.orphans.in_doubt.borrow_mut().remove(&file),
         };
+        match outcome {
+            Ok(Outcome::InUse) => self.orphans.spared.note_open(file),
+            Ok(Outcome::Done) => self.orphans.spared.forget(file),
+            _ => {}
+        }
         match is_left {
             true => self.orphans.schedule(file, (2 * waited).clamp(ROUND, RETRY_MAX)),
             false => _ = self.orphans.nameless.borrow_mut().remove(&file),

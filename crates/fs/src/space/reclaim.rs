@@ -187,6 +187,7 @@ impl Allocator {
         if let Some(files) = self.files.upgrade() {
             files.empty_buffers().await;
         }
+        self.sacrifice(super::spared::Sacrifice::All);
         let open_orphans = self.sweep_all(Busy::Skip).await.len() as u64;
         // Taken before the quarantine ends, so that what a task has freed is counted if the task is not.
         let lock_wait_rounds = self.lock_waits.oldest_wait_rounds();

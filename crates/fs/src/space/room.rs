@@ -14,6 +14,7 @@ use allmend_env as env;
 
 use super::Allocator;
 use super::groups::{Busy, is_stalled};
+use super::spared::Sacrifice;
 use super::tend::FRAGMENTS_MAX;
 use super::{Ledger, Orphans};
 use crate::{Error, Lack, Result};
@@ -98,8 +99,12 @@ impl Allocator {
             env::reached("the ledger was full of orphans");
             let is_full_with = |orphans| self.ledger.borrow().is_full_with(orphans, &self.orphans, open_for);
             let is_full = || is_full_with(self.ledger.borrow().orphans());
+            self.sacrifice(Sacrifice::NeverSeenOpen);
             self.sweep_all(Busy::Skip).await;
             let mut left = if is_full() { self.sweep_all(Busy::Wait).await } else { Vec::new() };
+            if is_full() && self.sacrifice(Sacrifice::All) {
+                left = self.sweep_all(Busy::Wait).await;
+            }
             // Only what is known to be open is a reason to refuse. For the rest the call waits.
             left.retain(|file| self.ledger.borrow().lists(*file) && !self.orphans.is_in_doubt(*file));
             if !left.is_empty() && is_full_with(left.len()) {

@@ -31,6 +31,7 @@ mod silent_nodes;
 mod slow_leave;
 mod snapshots;
 mod space;
+mod successors;
 mod thin;
 mod thin_and_full;
 mod thin_storm;

@@ -1,0 +1,201 @@
+//! Passing a node's advisory locks and pins to its successor, with no moment at which another could take them.
+//!
+//! Before it leaves, the node has two others hold them in trust (see `trust`). Its successor takes them up, and only
+//! then ends the trusts. If either trustee says that it had them until then, they were never free. Otherwise the
+//! successor lets go again, and says whose locks are lost.
+//!
+//! A node that is alone needs no trustee. Its successor keeps the locks if nobody else has joined in between.
+
+use std::cmp::Reverse;
+
+use allmend_cluster::Standing;
+use allmend_env::{failpoint, random, reached, sleep, timeout};
+use allmend_format::{NodeId, Protocols};
+use allmend_locks::Mode;
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Locked;
+use super::table::Table;
+use super::trust::{Accepting, Estate, LockedFile, PINNING_WIDTH, POLL, PUTTING_OFF_MAX};
+use crate::peers::{END_TRUST, ENTRUST};
+use crate::{Error, Fs, Handle, Lock, Result};
+
+/// With two, the locks outlive one of them.
+const TRUSTEES: usize = 2;
+
+/// What a successor needs to [inherit](Fs::inherit). It passes between releases, so its encoding must not change.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Bequest {
+    estate: Estate,
+    /// Those that have been asked, and have not refused.
+    trustees: Vec<NodeId>,
+    /// If the node was alone: how many had been admitted to the view by then.
+    admissions: Option<u64>,
+}
+
+impl Fs {
+    /// Has this node's advisory locks and open files kept for a successor, for [`TRUST_TIME`](crate::TRUST_TIME). The
+    /// caller names each handle by a number of its own. No lock may be taken or ended from now on, and an unmount must
+    /// follow, or else [`Fs::revoke`]. If it fails, nothing has changed. It must be polled to its end.
+    pub async fn bequeath(&self, handles: impl IntoIterator<Item = (u64, &Handle)>) -> Result<Bequest> {
+        let mut bequest = Bequest { estate: self.estate(handles)?, trustees: Vec::new(), admissions: None };
+        let placed = timeout(PUTTING_OFF_MAX, self.unless_stopped(self.place(&mut bequest))).await;
+        if let Err(error) = placed.unwrap_or(Err(Error::NoTrustee)) {
+            self.revoke(&bequest).await;
+            return Err(error);
+        }
+        self.orphans.spared.is_in_transit.set(true);
+        Ok(bequest)
+    }
+
+    /// Undoes [`Fs::bequeath`], for a node that goes on after all.
+    pub async fn revoke(&self, bequest: &Bequest) {
+        _ = self.end_trusts(bequest).await;
+        self.advisory.trusts.accepting.set(Accepting::Anyones);
+        self.orphans.spared.is_in_transit.set(false);
+    }
+
+    /// Takes up a predecessor's locks. `handle` gives this node's handle for each of that one's numbers, if its file
+    /// could be opened again. No call may be made before this returns.
+    ///
+    /// Returns the numbers of the handles whose locks may have been free at some moment. Those have ended.
+    pub async fn inherit<'a>(
+        &self,
+        bequest: &Bequest,
+        handle: impl Fn(u64) -> Option<&'a Handle>,
+    ) -> Result<Vec<u64>> {
+        let locked = &bequest.estate.locked;
+        let take_up = stream::iter(locked).map(|file| self.take_up(file, &handle));
+        self.unless_stopped(take_up.buffer_unordered(PINNING_WIDTH).try_collect::<()>()).await?;
+        failpoint("fs.inherit.before_ending_trusts").await;
+        let were_kept = self.end_trusts(bequest).await?
+            || bequest.admissions.is_some_and(|before| before + 1 == self.cluster.admissions());
+        self.orphans.spared.is_in_transit.set(false);
+
+        let claims = locked.iter().flat_map(|it| it.claims.iter().map(|(number, _)| (*number, it.file)));
+        let is_lost = |(number, file): &(u64, _)| {
+            !were_kept || handle(*number).is_none_or(|handle| handle.file() != *file)
+        };
+        let mut lost = Vec::from_iter(claims.filter(is_lost).map(|(number, _)| number));
+        lost.sort_unstable();
+        lost.dedup();
+        for number in &lost {
+            reached("a successor found its locks lost");
+            handle(*number).inspect(|handle| handle.end_locks());
+        }
+        Ok(lost)
+    }
+
+    /// For a [successor](crate::Config::is_successor) of a fenced node, once it has opened that one's files again.
+    pub fn reopened(&self) {
+        if self.orphans.spared.is_in_transit.take() {
+            // It has not seen who else was fenced at the time.
+            self.orphans.spared.note_death(self.cluster.me());
+        }
+    }
+
+    fn estate<'a>(&self, handles: impl IntoIterator<Item = (u64, &'a Handle)>) -> Result<Estate> {
+        let by_ticket = |(number, handle): (u64, &Handle)| Some((handle.locking.get()?.ticket(), number));
+        let numbers = FxHashMap::from_iter(handles.into_iter().filter_map(by_ticket));
+        let mut locked = Vec::new();
+        for (&file, Locked { table, is_wal_index, .. }) in &*self.advisory.files.borrow() {
+            let claims = table.claims().map(|(claim, ticket)| Some((*numbers.get(ticket)?, claim.clone())));
+            let claims = claims.collect::<Option<_>>().ok_or(Error::Invalid)?;
+            locked.push(LockedFile { file, is_wal_index: *is_wal_index, claims });
+        }
+        Ok(Estate { id: random(), open: self.open_files.borrow().keys().copied().collect(), locked })
+    }
+
+    /// Finds trustees, and returns once this node is nobody's.
+    async fn place(&self, bequest: &mut Bequest) -> Result<()> {
+        let trusts = &self.advisory.trusts;
+        trusts.accepting.set(Accepting::Nobodys);
+        trusts.outlast().await;
+        trusts.accepting.set(Accepting::OfLowerNodes);
+        while !self.find_trustees(bequest).await? {
+            reached("a node waited for a trustee");
+            sleep(5 * POLL).await;
+        }
+        trusts.accepting.set(Accepting::Nobodys);
+        trusts.outlast().await;
+        Ok(())
+    }
+
+    /// Asks each member at most once. False if it is worth trying again.
+    async fn find_trustees(&self, bequest: &mut Bequest) -> Result<bool> {
+        let (view, Estate { open, locked, .. }) = (self.cluster.view(), &bequest.estate);
+        if open.is_empty() && locked.is_empty() {
+            return Ok(true);
+        }
+        if view.members.len() == 1 {
+            bequest.admissions = Some(self.cluster.admissions());
+            return Ok(true);
+        }
+        let others = || view.members.iter().filter(|member| member.node != self.cluster.me());
+        let mut candidates = Vec::from_iter(view.active().filter(|node| *node != self.cluster.me()));
+        // When all go at once, the highest accept the most. To ask those first keeps the chains of waiting short.
+        candidates.sort_unstable_by_key(|node| Reverse(*node));
+        let mut candidates = candidates.into_iter();
+        while let wanted = TRUSTEES - bequest.trustees.len()
+            && let asked = Vec::from_iter(candidates.by_ref().take(wanted))
+            && !asked.is_empty()
+        {
+            bequest.trustees.extend(&asked);
+            let ask = |node: &NodeId| self.ask_since(Protocols::TRUSTS, *node, ENTRUST, &bequest.estate);
+            let answers = join_all(asked.iter().map(ask)).await;
+            for (refuser, _) in asked.iter().zip(answers).filter(|(_, answer)| *answer != Some(true)) {
+                bequest.trustees.retain(|node| node != refuser);
+            }
+        }
+        if !bequest.trustees.is_empty() {
+            return Ok(true);
+        }
+        let is_older = |node| self.cluster.protocol_with(node).is_some_and(|it| it < Protocols::TRUSTS);
+        if !others().all(|member| is_older(member.node)) {
+            return Ok(false);
+        }
+        // Files that have names need no keeping.
+        for file in open {
+            if self.getattr(*file).await?.links == 0 {
+                return Err(Error::NoTrustee);
+            }
+        }
+        if locked.is_empty() { Ok(true) } else { Err(Error::NoTrustee) }
+    }
+
+    /// Enters the locks on one file, without asking who is in their way: the trustees are.
+    async fn take_up<'a>(
+        &self,
+        locked: &LockedFile,
+        handle: impl Fn(u64) -> Option<&'a Handle>,
+    ) -> Result<()> {
+        let LockedFile { file, is_wal_index, ref claims } = *locked;
+        let turn = self.take_lock(Lock::Advisory(file.block()).key(), Mode::Shared).await?;
+        let new = || Locked { table: Table::default(), is_wal_index, _turn: turn.pin() };
+        self.advisory.files.borrow_mut().entry(file).or_insert_with(new);
+        self.advisory.change(file, |table, quota| {
+            for (number, claim) in claims {
+                if let Some(handle) = handle(*number).filter(|handle| handle.file() == file) {
+                    table.add_regardless(claim.clone(), self.ticket_of(handle), quota);
+                }
+            }
+        });
+        Ok(())
+    }
+
+    /// Says whether one of the trustees had everything until now.
+    async fn end_trusts(&self, bequest: &Bequest) -> Result<bool> {
+        let end = async |node: &NodeId| {
+            let had_all =
+                self.unless_unrecoverable(*node, self.ask(*node, END_TRUST, &bequest.estate.id)).await;
+            // Whoever has passed over a trustee has had a view in which it had expired. The turns have brought that here.
+            matches!(had_all, Ok(Some(true)))
+                && self.cluster.view().standing(*node).is_some_and(|it| it != Standing::Expired)
+        };
+        self.unless_stopped(async { Ok(join_all(bequest.trustees.iter().map(end)).await.contains(&true)) })
+            .await
+    }
+}

@@ -1,0 +1,169 @@
+//! Holding another node's advisory locks and pins while its mount passes to a new process (see `bequest`).
+//!
+//! A *trustee* pins what that node had pinned, and answers for its locks as it does for its own. So to all others,
+//! of whatever release, the locks have merely gained a holder. It says at the end whether it has kept them throughout.
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_cluster::Standing;
+use allmend_env::{failpoint, reached, sleep, spawn, timeout};
+use allmend_format::{FileId, NodeId};
+use allmend_locks::{Mode, Pin};
+use futures::{StreamExt, TryStreamExt, stream};
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+
+use super::quota::Quota;
+use super::table::{Claim, Origin, Table};
+use super::{Advisory, obstacle_in};
+use crate::peers::{END_TRUST, ENTRUST};
+use crate::{Fs, Lock, Result};
+
+/// How long a successor has to take its locks.
+pub const TRUST_TIME: Duration = Duration::from_secs(30);
+
+/// How long a trustee puts off its own going for the sake of its trusts.
+pub(super) const PUTTING_OFF_MAX: Duration = Duration::from_secs(10);
+
+/// How many locks are asked for at once.
+pub(super) const PINNING_WIDTH: usize = 256;
+
+pub(super) const POLL: Duration = Duration::from_millis(10);
+
+/// What a node leaves with its trustees.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct Estate {
+    /// Random, so that each attempt has its own.
+    pub id: u64,
+    pub open: Vec<FileId>,
+    pub locked: Vec<LockedFile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) struct LockedFile {
+    pub file: FileId,
+    pub is_wal_index: bool,
+    /// Each with the caller's number for the handle through which it was taken.
+    pub claims: Vec<(u64, Claim)>,
+}
+
+/// Whose estates this node accepts. The order among those that go at once keeps any two from waiting for each other.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Accepting {
+    #[default]
+    Anyones,
+    OfLowerNodes,
+    Nobodys,
+}
+
+#[derive(Default)]
+pub(super) struct Trusts {
+    held: RefCell<FxHashMap<u64, Rc<Trust>>>,
+    pub accepting: Cell<Accepting>,
+}
+
+struct Trust {
+    /// Each table with whether its file is a WAL index.
+    tables: FxHashMap<FileId, (Table, bool)>,
+    open: FxHashSet<FileId>,
+    /// Set once all were taken while their node still had its own.
+    pins: RefCell<Option<Vec<Pin>>>,
+}
+
+impl Trusts {
+    /// A lock in trust that is in the way of `wanted`.
+    pub fn obstacle(&self, file: FileId, wanted: &Claim) -> Option<Claim> {
+        self.held.borrow().values().find_map(|trust| {
+            let (table, is_wal_index) = trust.tables.get(&file)?;
+            obstacle_in(table, *is_wal_index, wanted, Origin::Elsewhere)
+        })
+    }
+
+    pub async fn outlast(&self) {
+        while !self.held.borrow().is_empty() {
+            sleep(POLL).await;
+        }
+    }
+}
+
+impl Advisory {
+    /// Says whether the trust was held, and whole.
+    fn end_trust(&self, id: u64) -> bool {
+        let Some(trust) = self.trusts.held.borrow_mut().remove(&id) else { return false };
+        let lines = self.lines.borrow();
+        trust.tables.keys().filter_map(|file| lines.get(file)).for_each(|line| line.note_change());
+        trust.pins.take().is_some()
+    }
+}
+
+impl LockedFile {
+    fn table(&self) -> Table {
+        let mut table = Table::default();
+        let mut quota = Quota::default();
+        for (number, (_, claim)) in (0..).zip(&self.claims).filter(|(_, (_, it))| !it.bytes.is_empty()) {
+            table.add_regardless(Claim { pid: 0, ..claim.clone() }, number, &mut quota);
+        }
+        table
+    }
+}
+
+impl Fs {
+    pub(super) fn serve_trusts(&self) {
+        self.serve(ENTRUST, async |fs, from, estate: Estate| fs.take_in_trust(from, estate).await);
+        self.serve(END_TRUST, async |fs, _, id: u64| fs.advisory.end_trust(id));
+    }
+
+    /// Whether `file` is open on this node, or is kept here for another's successor.
+    pub(crate) fn is_open_or_in_trust(&self, file: FileId) -> bool {
+        self.is_open(file) || self.advisory.trusts.held.borrow().values().any(|it| it.open.contains(&file))
+    }
+
+    /// Waits, before this node leaves, for the successors whose locks it holds.
+    pub(crate) async fn outlast_trusts(&self) {
+        self.advisory.trusts.accepting.set(Accepting::Nobodys);
+        _ = timeout(PUTTING_OFF_MAX, self.advisory.trusts.outlast()).await;
+    }
+
+    async fn take_in_trust(&self, from: NodeId, estate: Estate) -> bool {
+        let trusts = &self.advisory.trusts;
+        let is_welcome = match trusts.accepting.get() {
+            Accepting::Anyones => true,
+            Accepting::OfLowerNodes => from < self.cluster.me(),
+            Accepting::Nobodys => false,
+        };
+        let Some(_turn) = self.background_turn().filter(|_| is_welcome) else { return false };
+        let tables = estate.locked.iter().map(|it| (it.file, (it.table(), it.is_wal_index))).collect();
+        let open = estate.open.iter().copied().collect();
+        let (id, trust) = (estate.id, Rc::new(Trust { tables, open, pins: RefCell::default() }));
+        trusts.held.borrow_mut().insert(id, trust.clone());
+
+        let pins = self.pin_estate(&estate).await;
+        failpoint("fs.trust.after_pins").await;
+        // Whoever has passed over that node's locks has had a view in which it had expired. The grants have brought
+        // that view here.
+        let was_in_time = self.cluster.view().standing(from).is_some_and(|it| it != Standing::Expired);
+        let Some(pins) = pins.ok().filter(|_| was_in_time && trusts.held.borrow().contains_key(&id)) else {
+            self.advisory.end_trust(id);
+            return false;
+        };
+        trust.pins.replace(Some(pins));
+        let fs = self.this.clone();
+        spawn(async move {
+            sleep(TRUST_TIME).await;
+            if fs.upgrade().is_some_and(|fs| fs.advisory.end_trust(id)) {
+                reached("locks in trust expired");
+                tracing::warn!("no successor of node {from} has come for its locks, so they have ended");
+            }
+        });
+        true
+    }
+
+    async fn pin_estate(&self, estate: &Estate) -> Result<Vec<Pin>> {
+        let turns = estate.locked.iter().map(|it| Lock::Advisory(it.file.block()));
+        let locks = turns.chain(estate.open.iter().copied().map(Lock::File));
+        let pin = async |lock: Lock| Ok(self.take_lock(lock.key(), Mode::Shared).await?.pin());
+        stream::iter(locks).map(pin).buffer_unordered(PINNING_WIDTH).try_collect().await
+    }
+}
