@@ -12,6 +12,7 @@ use allmend_journal::Journal;
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
 
+use crate::data::Buffered;
 use crate::inode::{INODE_BYTES, InodeCache};
 use crate::replay::replayer;
 use crate::space::{Allocator, Unmapping};
@@ -30,6 +31,8 @@ pub struct Config {
     pub journal: allmend_journal::Config,
     /// The most memory for cached inodes, tree nodes, their locks, and the bytes of files.
     pub cache_bytes: usize,
+    /// A stream of writes starts for the disk in pieces of this size.
+    pub stride_bytes: usize,
     /// When free space goes back to a thin disk.
     pub unmapping: Unmapping,
     /// Whether it takes over a mount whose programs have files open. It then frees no orphan before
@@ -43,6 +46,7 @@ impl Default for Config {
             cluster: Default::default(),
             journal: Default::default(),
             cache_bytes: 512 << 20,
+            stride_bytes: 1 << 20,
             unmapping: Default::default(),
             is_successor: false,
         }
@@ -85,8 +89,8 @@ impl Fs {
         let disk = RemappedDisk::of_member(&disk, &superblock, &cluster);
         let journal = Journal::open(disk.clone(), superblock.clone(), cluster.me(), config.journal).await;
         let journal = journal.inspect_err(|error| cluster.stop(error))?;
-        let fs =
-            Rc::new_cyclic(|this| Self::new(this, superblock, disk, cluster, journal, config.cache_bytes));
+        let sizes = (config.cache_bytes, config.stride_bytes);
+        let fs = Rc::new_cyclic(|this| Self::new(this, superblock, disk, cluster, journal, sizes));
         fs.orphans.spared.rejoins.set(rejoins);
         fs.orphans.spared.is_in_transit.set(config.is_successor);
         mounted.replace(Rc::downgrade(&fs));
@@ -116,7 +120,7 @@ impl Fs {
         disk: RemappedDisk,
         cluster: Cluster,
         journal: Journal,
-        cache_bytes: usize,
+        (cache_bytes, stride_bytes): (usize, usize),
     ) -> Self {
         let locks = allmend_locks::Config { cached_max: (cache_bytes / 4 * 3 / INODE_BYTES).max(16) };
         let locks = Locks::start(cluster.clone(), locks, this.clone());
@@ -128,7 +132,7 @@ impl Fs {
             untold: RefCell::default(),
             pageless: Default::default(),
             open_files: RefCell::default(),
-            buffered: Default::default(),
+            buffered: Buffered::new(stride_bytes),
             directories: Default::default(),
             advisory: Default::default(),
             serials: [0, 1].map(Cell::new),

@@ -72,6 +72,7 @@ impl Fs {
                 let Some(guard) = self.try_end_access(file).await? else { return Ok(Outcome::InUse) };
                 access = Some(guard);
             }
+            self.outlast_early_writes(locked).await;
             last = (!fields.has(Flag::Deleting)).then(|| self.last_fields(locked));
             edit.fields().set(Flag::Deleting, true);
             if edit.empty().await? {

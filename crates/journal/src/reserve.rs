@@ -68,6 +68,14 @@ pub struct Promise {
 }
 
 impl Promise {
+    /// Takes off the part that stands for so many `bytes`, or all if that is less.
+    #[must_use]
+    pub fn split_off(&mut self, bytes: u64) -> Self {
+        let bytes = bytes.min(self.bytes);
+        self.bytes -= bytes;
+        Self { shared: self.shared.clone(), bytes }
+    }
+
     /// Makes one of two.
     #[must_use]
     pub fn join(mut self, mut other: Self) -> Self {

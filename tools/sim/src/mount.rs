@@ -154,6 +154,8 @@ impl Mount {
             cluster: allmend_cluster::Config { name: self.host.name(), ..Default::default() },
             journal: farm.scenario.journal.clone(),
             cache_bytes: farm.scenario.cache_bytes,
+            // Few files here reach a megabyte, so most seeds scale streams down along with their caches.
+            stride_bytes: (farm.scenario.cache_bytes / 16).clamp(4 << 10, 1 << 20),
             unmapping: farm.scenario.unmapping,
         };
         Fs::mount(farm.connect(&self.initiator()).await?, config).await

@@ -66,6 +66,8 @@ bugs! {
     CacheMissesWrite = "cache-misses-write",
     /// Keep a file's cached bytes when it is truncated or gets a hole.
     CacheMissesCut = "cache-misses-cut",
+    /// Map the blocks of a stream without waiting for the writes that were sent behind it.
+    EarlyWriteTrusted = "early-write-trusted",
     /// Give the kernel one inode for all the names of a file.
     OneInodeForTwoNames = "one-inode-for-two-names",
     /// Let the kernel keep a name, which another node can change.

@@ -35,8 +35,17 @@ impl Fs {
             self.journal.durable(lsn).await?;
         }
         failpoint("fs.write_back.before_data").await;
+        self.write_blocks(writes, promise.as_ref()).await
+    }
+
+    /// The same, for a caller that has seen to that.
+    pub(super) async fn write_blocks(
+        &self,
+        writes: &[(u64, Bytes)],
+        promise: Option<&Promise>,
+    ) -> Result<()> {
         // Every write must have ended before the failure of one lets their blocks go back to the pool.
-        let write = async |(offset, data): &(u64, Bytes)| match &promise {
+        let write = async |(offset, data): &(u64, Bytes)| match promise {
             Some(promise) => promise.keep(data.len(), || self.disk.write(*offset, data.clone())).await,
             None => self.disk.write(*offset, data.clone()).await,
         };

@@ -7,6 +7,7 @@ use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
 use tokio::sync::Notify;
 
+use super::BLOCK;
 use crate::Fs;
 use crate::inode::{Buffer, Exclusive, now};
 use crate::space::Reservation;
@@ -14,6 +15,8 @@ use crate::space::Reservation;
 /// All of this node's buffers.
 #[derive(Default)]
 pub(crate) struct Buffered {
+    /// A stream starts for the disk each time that it passes a multiple of this.
+    pub(super) stride_blocks: u64,
     pub blocks: Cell<u64>,
     pub new_blocks: Cell<u64>,
     /// When each buffer was started, oldest first. Most are written back by a `close` before they grow old.
@@ -22,6 +25,12 @@ pub(crate) struct Buffered {
     pub(super) due: RefCell<BTreeSet<(Instant, FileId)>>,
     /// Signalled when `started` stops being empty.
     pub(super) stirred: Notify,
+}
+
+impl Buffered {
+    pub fn new(stride_bytes: usize) -> Self {
+        Self { stride_blocks: (stride_bytes as u64).div_ceil(BLOCK).max(1), ..Self::default() }
+    }
 }
 
 impl Fs {
@@ -37,6 +46,9 @@ impl Fs {
             let (space, size) = (Reservation::empty(&self.pool), locked.fields().size.get());
             Box::new(Buffer {
                 runs: BTreeMap::new(),
+                early: Vec::new(),
+                sent_blocks: 0,
+                runway: None,
                 space,
                 promise: None,
                 size,

@@ -24,6 +24,7 @@ mod set_aside;
 mod size_notice;
 mod write;
 mod write_back;
+mod write_behind;
 
 use std::ops::Range;
 

@@ -35,8 +35,13 @@ impl Fs {
         if locked.fields().has(Flag::Inline) {
             let stored = bytes.start..bytes.end.min(locked.size());
             if self.has_data(locked, stored.clone()).await? {
-                self.stage(locked, stored.start, &vec![0; (stored.end - stored.start) as usize], space)
-                    .await?;
+                self.stage(
+                    locked,
+                    stored.start,
+                    &vec![0; (stored.end - stored.start) as usize].into(),
+                    space,
+                )
+                .await?;
             }
             return self.write_back(locked).await;
         }

@@ -6,6 +6,7 @@ use std::ops::Range;
 use allmend_env::{self as env, failpoint};
 use allmend_format::inode::{Flag, Hole, SIZE_MAX};
 use allmend_format::item::Mapping;
+use bytes::Bytes;
 
 use super::{BLOCK, blocks_of};
 use crate::inode::txn::Edit;
@@ -100,7 +101,7 @@ impl Fs {
     ) -> Result<()> {
         let old_size = locked.size();
         if size > old_size {
-            self.stage(locked, size, &[], space).await?;
+            self.stage(locked, size, &Bytes::new(), space).await?;
             self.write_back(locked).await?;
         }
         let mut edit = Edit::new(self, locked, space);

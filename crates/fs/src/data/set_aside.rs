@@ -75,7 +75,7 @@ impl Fs {
     }
 
     /// Writes `data` with no reservation. `NoSpace` unless the file has blocks for all of it.
-    pub(super) async fn write_set_aside(&self, locked: &Exclusive, offset: u64, data: &[u8]) -> Result<()> {
+    pub(super) async fn write_set_aside(&self, locked: &Exclusive, offset: u64, data: &Bytes) -> Result<()> {
         let blocks = blocks_of(offset..offset + data.len() as u64);
         let mapped = Tree::of(self, locked).mappings(blocks.clone()).await?;
         if mapped.iter().map(|mapping| mapping.extent.blocks).sum::<u64>() < blocks.end - blocks.start {
@@ -152,7 +152,7 @@ impl Fs {
         Ok(())
     }
 
-    async fn write_through(&self, locked: &Exclusive, offset: u64, data: &[u8]) -> Result<()> {
+    async fn write_through(&self, locked: &Exclusive, offset: u64, data: &Bytes) -> Result<()> {
         let merged = self.blocks_to_merge(locked, offset..offset + data.len() as u64).await?;
         self.put_in_buffer(locked, offset, data, merged).await?;
         let buffer = self.take_buffer(locked).expect("it has just been filled");

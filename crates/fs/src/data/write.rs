@@ -6,6 +6,7 @@ use allmend_format::FileId;
 use allmend_format::inode::{Flag, SIZE_MAX};
 use allmend_format::item::Mapping;
 use allmend_journal::{Cover, Promise};
+use bytes::Bytes;
 
 use super::write_back::Order;
 use super::{BLOCK, blocks_of, joined};
@@ -15,8 +16,10 @@ use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::{Caller, Error, Fs, Growth, Handle, Result, Root, WriteAt, interrupt};
 
-/// A writer writes its file back once that file has buffered this much.
+/// A writer writes its file back once that file has buffered this much that has not started for the disk.
 const FILE_BLOCKS_MAX: u64 = 1024;
+/// Or this much in all. That lets a stream's commands drain, which costs it the time of one.
+const STREAM_BLOCKS_MAX: u64 = 8 * 1024;
 /// A writer also does so once all files together have buffered this much.
 const NODE_BLOCKS_MAX: u64 = 16 * 1024;
 
@@ -27,16 +30,17 @@ impl Fs {
     /// Writes `data`, as one, and returns the offset that it went to. Every node sees it from
     /// now on; it is durable after [`Fs::flush`].
     pub async fn write(&self, handle: &Handle, at: WriteAt, data: &[u8]) -> Result<u64> {
-        let (offset, growth) = self.write_for(handle, at, data, &Root).await?;
+        let (offset, growth) = self.write_for(handle, at, &Bytes::copy_from_slice(data), &Root).await?;
         growth.announce(self).await.map(|()| offset)
     }
 
     /// [`Fs::write`], for a `caller` that may cost the file its set-ID bits, and that announces the growth itself.
+    /// The memory of `data` may be kept until that is on the disk.
     pub async fn write_for(
         &self,
         handle: &Handle,
         at: WriteAt,
-        data: &[u8],
+        data: &Bytes,
         caller: &dyn Caller,
     ) -> Result<(u64, Growth)> {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
@@ -50,11 +54,12 @@ impl Fs {
             };
             let (offset, data) = match at {
                 WriteAt::EndAt(offset) if offset != locked.size() => return Err(Error::Displaced),
-                WriteAt::Offset(offset) | WriteAt::EndAt(offset) => (offset, data),
-                WriteAt::End => (locked.size(), data),
-                WriteAt::Within(offset) => {
-                    (offset, &data[..locked.size().saturating_sub(offset).min(data.len() as u64) as usize])
-                }
+                WriteAt::Offset(offset) | WriteAt::EndAt(offset) => (offset, data.clone()),
+                WriteAt::End => (locked.size(), data.clone()),
+                WriteAt::Within(offset) => (
+                    offset,
+                    data.slice(..locked.size().saturating_sub(offset).min(data.len() as u64) as usize),
+                ),
             };
             if data.is_empty() {
                 return Ok((offset, Growth::default()));
@@ -69,13 +74,24 @@ impl Fs {
                 }
             };
             if is_last {
-                return Box::pin(self.write_set_aside(&locked, offset, data))
+                return Box::pin(self.write_set_aside(&locked, offset, &data))
                     .await
                     .map(|()| (offset, growth));
             }
-            self.stage(&locked, offset, data, space).await?;
-            let blocks = locked.buffer.borrow().as_ref().map_or(0, |buffer| buffer.blocks);
-            if blocks >= FILE_BLOCKS_MAX || self.buffered.blocks.get() >= NODE_BLOCKS_MAX {
+            let staged = self.stage(&locked, offset, &data, space).await;
+            let is_stream = || locked.buffer.borrow().as_ref().is_some_and(|it| it.sent_blocks > 0);
+            if matches!(staged, Err(Error::Disk(allmend_device::Error::NoSpace))) && is_stream() {
+                // The thin disk may have refused early writes too. They get their room before others ask for it.
+                Box::pin(self.write_back(&locked)).await?;
+            }
+            staged?;
+            self.write_behind(&locked, offset..offset + data.len() as u64).await;
+            let (blocks, sent) =
+                locked.buffer.borrow().as_ref().map_or((0, 0), |it| (it.blocks, it.sent_blocks));
+            if blocks - sent >= FILE_BLOCKS_MAX
+                || blocks >= STREAM_BLOCKS_MAX
+                || self.buffered.blocks.get() >= NODE_BLOCKS_MAX
+            {
                 Box::pin(self.write_back(&locked)).await?;
             }
             Ok((offset, growth))
@@ -172,12 +188,17 @@ impl Fs {
         &self,
         locked: &Exclusive,
         offset: u64,
-        data: &[u8],
+        data: &Bytes,
         space: &Reservation,
     ) -> Result<()> {
         let end =
             offset.checked_add(data.len() as u64).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
         let blocks = if data.is_empty() { 0..0 } else { blocks_of(offset..end) };
+        if !blocks.is_empty() && locked.buffer.borrow().as_ref().is_some_and(|it| it.has_sent(blocks.clone()))
+        {
+            allmend_env::reached("a write touched a block that had been written behind");
+            Box::pin(self.write_back(locked)).await?;
+        }
         let merged = self.blocks_to_merge(locked, offset..end).await?;
 
         let (tree, mut new_blocks, mut tree_blocks) = (Tree::of(self, locked), 0, 0);
@@ -242,7 +263,7 @@ impl Fs {
         &self,
         locked: &Exclusive,
         offset: u64,
-        data: &[u8],
+        data: &Bytes,
         merged: Vec<u64>,
     ) -> Result<()> {
         let mut old = Vec::new();
@@ -254,7 +275,7 @@ impl Fs {
         interrupt::act()?;
         self.change_buffer(locked, |buffer| {
             old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
-            buffer.put(offset, data);
+            buffer.adopt(offset, data, self.buffered.stride_blocks.div_ceil(4));
             (buffer.size, buffer.modified) = (buffer.size.max(offset + data.len() as u64), now());
         });
         Ok(())

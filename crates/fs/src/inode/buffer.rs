@@ -4,20 +4,70 @@
 //! blocks, zero past the file's size, and the space that writing them back can take at worst.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
+use std::ops::{Deref, Range};
+use std::rc::Rc;
 
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::Time;
 use allmend_journal::Promise;
+use bytes::Bytes;
 
-use crate::space::Reservation;
+use super::Early;
+use crate::space::{Claim, Reservation};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
+
+/// Consecutive blocks of a buffer.
+pub(crate) enum Run {
+    /// It may grow.
+    Open(Vec<u8>),
+    /// Memory that others may share, such as that of a large write.
+    Adopted(Bytes),
+    /// It is part of an early write, and must not change.
+    Sent(Bytes),
+}
+
+impl Deref for Run {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        match self {
+            Self::Open(bytes) => bytes,
+            Self::Adopted(bytes) | Self::Sent(bytes) => bytes,
+        }
+    }
+}
+
+impl Run {
+    pub fn into_bytes(self) -> Bytes {
+        match self {
+            Self::Open(bytes) => bytes.into(),
+            Self::Adopted(bytes) | Self::Sent(bytes) => bytes,
+        }
+    }
+
+    pub fn is_sent(&self) -> bool {
+        matches!(self, Self::Sent(_))
+    }
+
+    fn open(&mut self) -> &mut Vec<u8> {
+        if let Self::Adopted(bytes) = self {
+            *self = Self::Open(bytes.to_vec());
+        }
+        let Self::Open(bytes) = self else { unreachable!("what was sent is written back before it changes") };
+        bytes
+    }
+}
 
 /// One file's buffered writes.
 pub(crate) struct Buffer {
     /// Runs of consecutive blocks, by the number of the first.
-    pub runs: BTreeMap<u64, Vec<u8>>,
+    pub runs: BTreeMap<u64, Run>,
+    /// What has been sent ahead of the write-back, oldest first, and how many blocks that is.
+    pub early: Vec<Rc<Early>>,
+    pub sent_blocks: u64,
+    /// The free blocks that follow the last of those on the disk.
+    pub runway: Option<Claim>,
     /// Enough space to write all of it back.
     pub space: Reservation,
     /// The same of a thin disk's storage.
@@ -58,11 +108,18 @@ impl Buffer {
     pub fn put(&mut self, mut offset: u64, mut data: &[u8]) {
         while !data.is_empty() {
             let block = offset / BLOCK;
-            let start = self.run_before(block).filter(|run| block <= run.end).map_or(block, |run| run.start);
+            let grows = |run: &Range<u64>| block == run.end && matches!(self.runs[&run.start], Run::Open(_));
+            let start = self.run_before(block).filter(|run| block < run.end || grows(run));
+            let start = start.map_or(block, |run| run.start);
             let next = self.runs.range(block + 1..).next().map_or(u64::MAX, |(next, _)| next * BLOCK);
             let (piece, rest) =
                 data.split_at(data.len().min((next - offset).try_into().unwrap_or(usize::MAX)));
-            let run = self.runs.entry(start).or_default();
+            // A stream's next stride is likely to be like its last, and to grow into it would copy it.
+            let last = self.runs.range(..start).next_back().map(|(_, run)| run).filter(|run| run.is_sent());
+            let likely =
+                last.filter(|_| block > start || piece.len() as u64 > BLOCK).map_or(0, |run| run.len());
+            let run = self.runs.entry(start).or_insert(Run::Open(Vec::new())).open();
+            run.reserve_exact(likely.saturating_sub(run.len()));
             let (at, before) = ((offset - start * BLOCK) as usize, run.len());
             run.reserve((at + piece.len()).next_multiple_of(BLOCK as usize).saturating_sub(before));
             run.resize(before.max(at), 0);
@@ -73,6 +130,68 @@ impl Buffer {
             self.blocks += (run.len() - before) as u64 / BLOCK;
             (offset, data) = (offset + piece.len() as u64, rest);
         }
+    }
+
+    /// [`Buffer::put`], but `blocks_min` or more whole blocks, of which it has none, stay in the memory where they are.
+    pub fn adopt(&mut self, offset: u64, data: &Bytes, blocks_min: u64) {
+        let whole = offset.div_ceil(BLOCK)..(offset + data.len() as u64) / BLOCK;
+        if whole.end < whole.start + blocks_min || self.runs_within(whole.clone()).next().is_some() {
+            return self.put(offset, data);
+        }
+        let [start, end] = [whole.start, whole.end].map(|block| (block * BLOCK - offset) as usize);
+        self.runs.insert(whole.start, Run::Adopted(data.slice(start..end)));
+        self.blocks += whole.end - whole.start;
+        self.put(offset, &data[..start]);
+        self.put(whole.end * BLOCK, &data[end..]);
+    }
+
+    /// Whether any of `blocks` is part of an early write.
+    pub fn has_sent(&self, blocks: Range<u64>) -> bool {
+        self.sent_blocks > 0 && self.runs_within(blocks).any(|(_, run)| run.is_sent())
+    }
+
+    /// Where the unsent blocks begin that lead without a gap up to `end`, if a run ends there.
+    pub fn unsent_up_to(&self, end: u64) -> Option<u64> {
+        let mut start = end;
+        for (blocks, run) in self.runs_within(0..end) {
+            if blocks.end != start || run.is_sent() {
+                break;
+            }
+            start = blocks.start;
+        }
+        (start < end).then_some(start)
+    }
+
+    /// The bytes of `blocks`, with which a run begins. From now on one ends with them too.
+    pub fn freeze(&mut self, blocks: Range<u64>) -> Vec<Bytes> {
+        let (mut at, mut frozen) = (blocks.start, Vec::new());
+        while at < blocks.end {
+            let mut bytes = self.runs.remove(&at).expect("the blocks have no gap").into_bytes();
+            let wanted = ((blocks.end - at) * BLOCK) as usize;
+            if bytes.len() > wanted {
+                self.runs.insert(blocks.end, Run::Open(bytes.split_off(wanted).to_vec()));
+            }
+            self.runs.insert(at, Run::Adopted(bytes.clone()));
+            at += bytes.len() as u64 / BLOCK;
+            frozen.push(bytes);
+        }
+        frozen
+    }
+
+    /// Notes that `early` has those same `blocks`.
+    pub fn note_sent(&mut self, blocks: Range<u64>, early: Rc<Early>) {
+        self.sent_blocks += blocks.end - blocks.start;
+        self.early.push(early);
+        for (_, run) in self.runs.range_mut(blocks) {
+            *run = Run::Sent(std::mem::replace(run, Run::Open(Vec::new())).into_bytes());
+        }
+    }
+
+    /// The runs that have any of `blocks`, the last first.
+    fn runs_within(&self, blocks: Range<u64>) -> impl Iterator<Item = (Range<u64>, &Run)> {
+        let runs = self.runs.range(..blocks.end).rev();
+        runs.map(|(start, run)| (*start..start + run.len() as u64 / BLOCK, run))
+            .take_while(move |(run, _)| blocks.start < run.end)
     }
 
     /// The blocks of the last run that starts at or below `block`.

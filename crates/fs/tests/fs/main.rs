@@ -37,3 +37,4 @@ mod thin_and_full;
 mod thin_storm;
 mod transactions;
 mod upgrades;
+mod writing_behind;

@@ -282,7 +282,8 @@ impl Client {
         let caller: &dyn allmend_fs::Caller =
             if one_in(2) { &allmend_fs::User { uid: 1, gid: 1 } } else { &allmend_fs::Root };
         let write = async {
-            let (offset, growth) = self.fs.write_for(&open.handle, at, noise.bytes(), caller).await?;
+            let (offset, growth) =
+                self.fs.write_for(&open.handle, at, &noise.bytes().to_vec().into(), caller).await?;
             growth.announce(&self.fs).await.map(|()| offset)
         };
         let (_, offset) = self.alter(open.known, op, write, landed).await?;
