@@ -46,6 +46,7 @@ impl Report {
         let time = |name: &str, value| figure(name, value, Unit::Milliseconds);
         let calls = |call: Call| self.calls.iter().find(|row| row.call == call.name()).map(|row| &row.waits);
         let p99 = |call: Call| time(&format!("{} p99", call.name()), calls(call).map_or(0.0, |w| w.p99_ms));
+        let each_second = |call| calls(call).map_or(0.0, |waits| waits.count as f64 / self.seconds);
         let data = [rate("MiB/s written", self.written_mib_s), rate("MiB/s read", self.read_mib_s)];
 
         if !self.faults.is_empty() {
@@ -63,13 +64,17 @@ impl Report {
             return figures;
         }
         let mut figures = match self.workload.parse() {
+            Ok(Kind::Tiles) => {
+                let reads = [rate("reads/s", each_second(Call::Read)), p99(Call::Read)];
+                let changes = self.tasks.iter().map(|(name, task)| time(name, task.longest_ms));
+                return reads.into_iter().chain(changes).collect();
+            }
             _ if self.target_rate.is_some() => {
                 vec![time("p99", self.operations.p99_ms), time("mutation p99", self.mutations.p99_ms)]
             }
             Ok(Kind::Cold) => return self.tasks.iter().map(|(name, t)| time(name, t.longest_ms)).collect(),
             Ok(Kind::Stream) => return data.into(),
             Ok(Kind::Node) => {
-                let each_second = |call| calls(call).map_or(0.0, |waits| waits.count as f64 / self.seconds);
                 let small = [Call::FailedLookup, Call::CloseWritten].into_iter();
                 let small = small
                     .flat_map(|call| [rate(&format!("{}/s", call.name()), each_second(call)), p99(call)]);

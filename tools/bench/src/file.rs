@@ -2,6 +2,8 @@
 //!
 //! A file's first word is its version. The rest follows from its name and that version.
 
+use std::os::fd::OwnedFd;
+
 use rustix::fs::OFlags;
 
 use crate::call::Call;
@@ -62,6 +64,28 @@ pub fn write_file(client: &mut Client, path: &str, key: u64, version: Version, s
     client.close(if size > CHUNK_BYTES { Call::CloseLarge } else { Call::CloseWritten }, path, file)
 }
 
+/// Opens a file and reads its version. `None` if it is missing.
+pub fn open_file(client: &mut Client, path: &str) -> Outcome<Option<(OwnedFd, Version)>> {
+    let Some(file) = client.open(path, OFlags::RDONLY)? else { return Ok(None) };
+    let version = client.read(path, &file, 0, WORD_BYTES)?.first_chunk().map_or(0, version_in);
+    Ok(Some((file, version)))
+}
+
+/// Zero, which no file has, if the header makes no sense.
+fn version_in(header: &[u8; WORD_BYTES]) -> Version {
+    u64::from_le_bytes(*header).try_into().unwrap_or(0)
+}
+
+/// Whether `bytes` are what that version of `key` has at `offset`.
+pub fn is_piece_of(key: u64, version: Version, offset: u64, bytes: &[u8]) -> bool {
+    match bytes.split_first_chunk().filter(|_| offset == 0) {
+        Some((header, body)) => {
+            version_in(header) == version && is_piece_of(key, version, WORD_BYTES as u64, body)
+        }
+        None => content::matches(mix(key, version.into()), offset, bytes),
+    }
+}
+
 /// Reads a whole file and checks that it is some one version of `key`. `None` if it is missing.
 pub fn read_file(client: &mut Client, path: &str, key: u64, sizes: Sizes) -> Outcome<Option<Version>> {
     let Some(file) = client.open(path, OFlags::RDONLY)? else { return Ok(None) };
@@ -69,15 +93,12 @@ pub fn read_file(client: &mut Client, path: &str, key: u64, sizes: Sizes) -> Out
     let length = (sizes.largest(key) + WORD_BYTES as u64).min(CHUNK_BYTES) as usize;
     let (mut version, mut offset) = (FIRST_VERSION, 0);
     loop {
-        let mut chunk = client.read(path, &file, offset, length)?;
+        let chunk = client.read(path, &file, offset, length)?;
         let (end, last) = (offset + chunk.len() as u64, chunk.len() < length);
-        if offset == 0
-            && let Some((header, body)) = chunk.split_first_chunk()
-        {
-            version = u64::from_le_bytes(*header).try_into().unwrap_or(0);
-            (chunk, offset) = (body, WORD_BYTES as u64);
+        if offset == 0 {
+            version = chunk.first_chunk().map_or(version, version_in);
         }
-        if !content::matches(mix(key, version.into()), offset, chunk) {
+        if !is_piece_of(key, version, offset, chunk) {
             return Err(client.wrong(path, format_args!("is corrupt in bytes {offset}..{end}")));
         }
         offset = end;

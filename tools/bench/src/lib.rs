@@ -10,6 +10,7 @@
 mod aftermath;
 mod busy;
 mod call;
+mod canvas;
 mod client;
 mod config;
 mod content;

@@ -38,6 +38,7 @@ use crate::workload::private::Private;
 use crate::workload::relay::Relay;
 use crate::workload::renames::Renames;
 use crate::workload::stream::Stream;
+use crate::workload::tiles::Tiles;
 use crate::workload::{Kind, Layout, Workload};
 
 pub const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -97,6 +98,7 @@ pub fn run(config: &Config, progress: &mut dyn FnMut(Progress)) -> Result<Record
         Kind::Renames => drive(config, layout, Renames::new(layout), progress),
         Kind::Cold => drive(config, layout, Cold::new(layout), progress),
         Kind::Node => drive(config, layout, OneNode::new(layout), progress),
+        Kind::Tiles => drive(config, layout, Tiles::new(layout), progress),
         Kind::Many => drive(config, layout, Population::new(layout, Shape::Many), progress),
         Kind::Wide => drive(config, layout, Population::new(layout, Shape::Wide), progress),
     }

@@ -2,10 +2,12 @@
 //!
 //! A name has one writer at a time, and the ledger is never locked across a call.
 
+use std::os::fd::OwnedFd;
+
 use parking_lot::Mutex;
 
 use crate::client::{Client, Outcome, wrong_answer};
-use crate::file::{Sizes, read_file, write_file};
+use crate::file::{Sizes, is_piece_of, open_file, read_file, write_file};
 use crate::ledger::{Change, Entry, FIRST_VERSION, Ledger, Seen, Version};
 use crate::news::Item;
 use crate::node::{DirId, Incarnation};
@@ -215,6 +217,34 @@ impl Shelf {
         self.look(client, index, |client, name| {
             Ok(read_file(client, name, self.key(index), self.sizes)?.map_or(Seen::Absent, Seen::Version))
         })
+    }
+
+    /// Opens a name that always has a file, and says which version that is.
+    pub fn open(&self, client: &mut Client, index: usize) -> Outcome<(OwnedFd, Version)> {
+        let mut opened = None;
+        self.look(client, index, |client, name| {
+            opened = open_file(client, name)?;
+            Ok(opened.as_ref().map_or(Seen::Absent, |(_, version)| Seen::Version(*version)))
+        })?;
+        opened.ok_or_else(|| client.missing(&self.name(index)))
+    }
+
+    /// Reads and checks a piece of what [`Shelf::open`] has opened.
+    pub fn read_piece(
+        &self,
+        client: &mut Client,
+        (index, version): (usize, Version),
+        file: &OwnedFd,
+        offset: u64,
+        length: usize,
+    ) -> Outcome {
+        let bytes = client.read(&self.path, file, offset, length)?;
+        if bytes.len() == length && is_piece_of(self.key(index), version, offset, bytes) {
+            return Ok(());
+        }
+        let what =
+            format_args!("is not version {version}, which was opened, in the {length} bytes at {offset}");
+        Err(client.wrong(&self.name(index), what))
     }
 
     fn look(

@@ -125,6 +125,28 @@ fn every_workload_is_clean_on_a_coherent_file_system_and_leaves_nothing() {
 }
 
 #[test]
+fn tiles_catches_old_bytes_in_a_texture_that_is_overwritten_and_new_ones_in_one_that_is_not() {
+    for (path, words) in [("paint/0.0.tx", "does not show version"), ("textures/f0000.exr", "f0000.exr is")] {
+        play(|stretch| {
+            let dir = scratch();
+            let (path, mut old) = (dir.path().join("run").join(path), Vec::new());
+            let report = run_and(&config(&dir, Kind::Tiles, 2000 * stretch), |second| {
+                let file = File::options().read(true).write(true).open(&path).unwrap();
+                if second == 0 {
+                    old = fs::read(&path).unwrap();
+                } else {
+                    // The first word, which says what version a texture is, stays.
+                    (0..100).for_each(|_| file.write_all_at(&old[8..], 8).unwrap());
+                }
+            });
+            ensure!(report["wrong_answers"].as_u64() > Some(0), "nothing had changed, or was read");
+            assert_caught(&report, words);
+            Ok(())
+        });
+    }
+}
+
+#[test]
 fn farm_makes_the_documented_mix_at_the_rate_asked_for() {
     play(|stretch| {
         let dir = scratch();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 /// The cases of `--all`.
-const ALL: [&str; 13] = [
+const ALL: [&str; 14] = [
     "farm",
     "farm --warm",
     "farm --warm --rate 40000",
@@ -19,6 +19,7 @@ const ALL: [&str; 13] = [
     "private",
     "stream",
     "node",
+    "tiles",
     "cold",
 ];
 

@@ -15,6 +15,7 @@ pub(crate) mod private;
 pub(crate) mod relay;
 pub(crate) mod renames;
 pub(crate) mod stream;
+pub(crate) mod tiles;
 
 use std::fmt;
 use std::str::FromStr;
@@ -50,6 +51,8 @@ pub enum Kind {
     Cold,
     /// Many threads on one mount look up, publish and stream.
     Node,
+    /// Small pieces of large textures are read, while a few are replaced or overwritten.
+    Tiles,
     /// Lookups and creates among many files, a thousand to a directory.
     Many,
     /// The same, all in one directory.
@@ -69,6 +72,7 @@ impl Kind {
         Kind::Renames,
         Kind::Cold,
         Kind::Node,
+        Kind::Tiles,
         Kind::Many,
         Kind::Wide,
     ];
