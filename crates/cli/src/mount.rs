@@ -1,17 +1,20 @@
 //! `allmend mount`: runs one node.
 
+mod rejoining;
+
 use std::io::ErrorKind;
 use std::net::SocketAddr;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::net::Listener;
 use allmend_format::Protocols;
 use allmend_fs::{Config, FileId, Fs};
 use allmend_monitor::Reporter;
-use allmend_mount::{Ending, Session};
+use allmend_mount::{Care, Ending, Link, Session};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags};
 use rustix::io::Errno;
@@ -29,6 +32,7 @@ Examples:
 It stays in the foreground. SIGTERM or umount leaves the cluster cleanly, with exit code 0, or 1 if
 stores to mapped files were lost. A node that has been fenced exits with 1, and its mount fails every
 call until it is mounted again. While the disk is away a node cannot leave; a second SIGTERM ends it.
+With --rejoin, a new node takes the place of one that has been fenced or has crashed, and jobs go on.
 The node's counters: getfattr --only-values -n user.allmend.stats /mnt/farm";
 
 const FUSE_MAGIC: rustix::fs::FsWord = 0x6573_5546;
@@ -41,6 +45,26 @@ pub struct Args {
     disk: DiskArgs,
     /// Where to mount it. A dead mount that is there stays until this one replaces it.
     dir: PathBuf,
+    /// Let the mount outlive its node. After a fence or a crash a new process joins, and only the jobs that may have
+    /// lost something fail. On a mount that is running with this flag, take its place: that is an upgrade.
+    // It lets renders outlive a cut cable, and the other nodes wait 0.5 s for a dead one and not 3 s. Off, since a fenced
+    // node's exit code is what scripts go by, and changes of names are slower. Turn it on wherever jobs run for long; the
+    // systemd unit does. See `journal/decisions/rejoining.md`.
+    #[arg(long)]
+    rejoin: bool,
+    /// Have the running mount upgrade itself to the program that is installed now, and exit when it has. SIGHUP does that too.
+    // It is an order and no setting, so there is nothing to measure.
+    #[arg(long, requires = "rejoin")]
+    reload: bool,
+    /// With --rejoin: how soon a change is committed that nobody has asked to be. A job fails if a fence comes sooner.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "5ms")]
+    confirm_within: Duration,
+    /// With --rejoin: let a change of a name or an attribute return before it is durable, as it does without.
+    // It saves a write to the disk in each such call. Off, since a script then goes on after a step in a process group of
+    // its own, such as `timeout 9 mv`, has exited and lost its change. Turn it on if no job has such steps, and `rm -r`
+    // is too slow. See `journal/decisions/rejoining.md`.
+    #[arg(long, requires = "rejoin")]
+    lazy_names: bool,
     /// What logs and `allmend status` call this node. It goes back to its old slot if it can. [default: the host's name]
     #[arg(long)]
     name: Option<String>,
@@ -151,15 +175,27 @@ pub fn run(args: Args) -> Result<ExitCode> {
     ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
     raise_priority();
-    check(&args.dir).with_context(|| format!("cannot mount on {}", args.dir.display()))?;
-    if args.seal && !allmend_mount::is_dead(&args.dir) {
-        seal(&args.dir);
+    if args.rejoin && !Link::is_expected() {
+        return args.supervise();
     }
     if args.count_waits {
         allmend_env::critical_path::enable();
     }
-    allmend_env::block_on(args.serve())?;
+    allmend_env::block_on(async {
+        let care = Care { confirm_within: args.confirm_within, confirms_names: !args.lazy_names };
+        let link = if args.rejoin { Some(Rc::new(Link::open(care).await?)) } else { None };
+        match link.clone().zip(link.as_ref().and_then(|link| link.volume())) {
+            Some((link, volume)) => args.succeed(link, volume).await,
+            None => args.serve(link).await,
+        }
+    })?;
     Ok(ExitCode::SUCCESS)
+}
+
+fn say_ready() {
+    if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
+        tracing::warn!("cannot tell $NOTIFY_SOCKET that the mount is ready: {error}");
+    }
 }
 
 fn seal(dir: &Path) {
@@ -206,7 +242,7 @@ fn check_vacant(dir: &Path) -> Result<()> {
 
 /// Gives whoever listens at `addresses` some time to go. `umount` returns before its node has left.
 /// It fails if another node mounts on `dir` meanwhile.
-async fn wait_for_ports(addresses: impl Iterator<Item = SocketAddr>, dir: &Path) -> Result<()> {
+async fn wait_for_ports(addresses: impl Iterator<Item = SocketAddr>, dir: Option<&Path>) -> Result<()> {
     const PATIENCE: Duration = Duration::from_secs(30);
     const POLL: Duration = Duration::from_millis(20);
     let deadline = allmend_env::now() + PATIENCE;
@@ -217,7 +253,9 @@ async fn wait_for_ports(addresses: impl Iterator<Item = SocketAddr>, dir: &Path)
             tracing::info!("waiting for {address}, which is in use, perhaps by a node that is leaving");
             while allmend_env::now() < deadline && is_taken().await {
                 allmend_env::sleep(POLL).await;
-                check(dir).with_context(|| format!("cannot mount on {}", dir.display()))?;
+                if let Some(dir) = dir {
+                    check(dir).with_context(|| format!("cannot mount on {}", dir.display()))?;
+                }
             }
         }
     }
@@ -236,13 +274,17 @@ async fn find_directory(fs: &Fs, path: &Path) -> Result<FileId> {
 }
 
 impl Args {
-    async fn serve(&self) -> Result<()> {
+    async fn serve(&self, link: Option<Rc<Link>>) -> Result<()> {
         let (url, dir) = (&self.disk.url, self.dir.display());
+        check(&self.dir).with_context(|| format!("cannot mount on {dir}"))?;
+        if self.seal && !allmend_mount::is_dead(&self.dir) {
+            seal(&self.dir);
+        }
         let mut quit = std::pin::pin!(quit_signal()?);
         let signals = QuitSignals::new()?;
         tokio::select! {
             biased;
-            waited = wait_for_ports(self.listen.into_iter().chain(self.metrics), &self.dir) => waited?,
+            waited = wait_for_ports(self.listen.into_iter().chain(self.metrics), Some(&self.dir)) => waited?,
             () = &mut quit => bail!("interrupted before {url} was mounted"),
         }
         let metrics = match self.metrics {
@@ -268,17 +310,9 @@ impl Args {
                 return Err(error.context("cannot mount the directory that --subdir names"));
             }
         };
-        let options = allmend_mount::Options {
-            read_only: self.read_only,
-            seals: self.seal,
-            root: Some(root),
-            birth_times: self.birth_times,
-            source: url.to_string(),
-            suid: self.suid,
-            devices: self.dev,
-            oldest_kernel: self.oldest_kernel,
-        };
-        let session = match Session::mount(fs.clone(), &self.dir, &options).await {
+        let session = match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), link.clone())
+            .await
+        {
             Ok(session) => session,
             Err(error) => {
                 fs.unmount().await?;
@@ -289,15 +323,25 @@ impl Args {
         if let Some(notice) = allmend_mount::single_user_notice() {
             tracing::warn!("{notice}");
         }
-        let reporter = Reporter::start(&fs, session.stats_reader());
+        self.serve_session(&fs, session, metrics, (quit, signals), link).await
+    }
+
+    async fn serve_session(
+        &self,
+        fs: &Rc<Fs>,
+        session: Session,
+        metrics: Option<Listener>,
+        (quit, signals): (impl Future<Output = ()>, QuitSignals),
+        link: Option<Rc<Link>>,
+    ) -> Result<()> {
+        let dir = self.dir.display();
+        let reporter = Reporter::start(fs, session.stats_reader());
         if let Some(listener) = metrics {
             tracing::info!("serving metrics at http://{}/metrics", listener.local_addr());
             reporter.serve_metrics(listener);
         }
-        tracing::info!("mounted {url} on {dir} as node {}", fs.cluster().me());
-        if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
-            tracing::warn!("cannot tell $NOTIFY_SOCKET that the mount is ready: {error}");
-        }
+        tracing::info!("mounted {} on {dir} as node {}", self.disk.url, fs.cluster().me());
+        say_ready();
         let ending = tokio::select! {
             biased;
             ending = session.serve(quit) => ending,
@@ -310,9 +354,28 @@ impl Args {
             Ending::LostPages => bail!(
                 "unmounted {dir}, but some stores to mapped files are lost; next time stop the programs first"
             ),
+            Ending::Succeeded(exit, reason) => {
+                let reason = reason.trim_end_matches("; mount again");
+                tracing::warn!("{reason}; calls on {dir} wait for its successor");
+                link.expect("only a supervised node has one").exit(exit)
+            }
             Ending::Stopped(reason) => bail!("{reason}; every call on {dir} fails until it is mounted again"),
         }
         Ok(())
+    }
+
+    fn options(&self, root: Option<FileId>) -> allmend_mount::Options {
+        allmend_mount::Options {
+            read_only: self.read_only,
+            seals: self.seal,
+            root,
+            subdir: self.subdir.clone(),
+            birth_times: self.birth_times,
+            source: self.disk.url.to_string(),
+            suid: self.suid,
+            devices: self.dev,
+            oldest_kernel: self.oldest_kernel,
+        }
     }
 
     fn config(&self) -> Config {
@@ -321,6 +384,7 @@ impl Args {
         config.cluster.name = self.name.clone().unwrap_or_else(host);
         config.cluster.protocols = self.protocols;
         config.cluster.listen = self.listen;
+        config.cluster.rejoins = self.rejoin;
         config.cluster.rack.clone_from(&self.rack);
         config.unmapping.bytes_per_second = self.unmap_rate;
         let timing = &mut config.cluster.timing;

@@ -3,6 +3,7 @@
 use std::fmt::Display;
 use std::io::{self, ErrorKind, Write};
 
+use allmend_mount::Link;
 use anyhow::Result;
 use rustix::process::{Resource, Rlimit, getpriority_process, getrlimit, setpriority_process, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
@@ -41,17 +42,30 @@ pub fn quit_signal() -> Result<impl Future<Output = ()>> {
 pub struct QuitSignals {
     terminate: Signal,
     interrupt: Signal,
+    /// A supervisor passes its own on as SIGUSR2.
+    passed_on: Option<Signal>,
+    /// How many have come each way. A signal for the whole process group comes both ways, and counts once.
+    counts: [u32; 2],
 }
 
 impl QuitSignals {
     pub fn new() -> Result<Self> {
-        Ok(Self { terminate: signal(SignalKind::terminate())?, interrupt: signal(SignalKind::interrupt())? })
+        let (terminate, interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+        let passed_on = Link::is_expected().then(|| signal(SignalKind::user_defined2())).transpose()?;
+        Ok(Self { terminate, interrupt, passed_on, counts: [0; 2] })
     }
 
     pub async fn next(&mut self) {
-        tokio::select! {
-            _ = self.terminate.recv() => {}
-            _ = self.interrupt.recv() => {}
+        loop {
+            let way = tokio::select! {
+                _ = self.terminate.recv() => 0,
+                _ = self.interrupt.recv() => 0,
+                Some(()) = async { self.passed_on.as_mut()?.recv().await } => 1,
+            };
+            self.counts[way] += 1;
+            if self.counts[way] > self.counts[1 - way] {
+                return;
+            }
         }
     }
 }

@@ -28,7 +28,20 @@ struct State {
     /// When the call last changed something on this node.
     acted: Cell<Option<Instant>>,
     is_hurried: Cell<bool>,
+    /// See [`before_acting`].
+    before_acting: Cell<Option<Box<dyn FnOnce()>>>,
     change: Notify,
+}
+
+impl State {
+    fn begin(&self) {
+        self.before_acting.take().into_iter().for_each(|note| note());
+    }
+}
+
+/// Has `note` called just before the running call first changes anything, here or through another node.
+pub fn before_acting(note: impl FnOnce() + 'static) {
+    _ = CURRENT.try_with(|call| call.0.before_acting.set(Some(Box::new(note))));
 }
 
 impl Interrupt {
@@ -97,6 +110,7 @@ impl Drop for Entrusted {
 pub(crate) fn entrust() -> Result<Entrusted> {
     check()?;
     let interrupt = CURRENT.try_with(Interrupt::clone).unwrap_or_default();
+    interrupt.0.begin();
     interrupt.0.entrusted.update(|count| count + 1);
     Ok(Entrusted(interrupt))
 }
@@ -112,7 +126,10 @@ pub(crate) fn check() -> Result<()> {
 /// [`check`], for a change that is made in this very turn.
 pub(crate) fn act() -> Result<()> {
     check()?;
-    _ = CURRENT.try_with(|call| call.0.acted.set(Some(now())));
+    _ = CURRENT.try_with(|call| {
+        call.0.begin();
+        call.0.acted.set(Some(now()));
+    });
     Ok(())
 }
 

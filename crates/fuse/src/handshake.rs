@@ -66,6 +66,15 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
     })
 }
 
+/// The first `request` as if the kernel had offered only what is agreed, for a later release that would want more.
+pub fn as_agreed(request: &[u8], oldest_kernel: bool) -> io::Result<Vec<u8>> {
+    let mut request = Request::parse(request).ok_or(io::ErrorKind::InvalidData)?;
+    let offer: InitIn = request.peek()?;
+    let (answer, ..) = agree(&mut request, oldest_kernel, 1)?;
+    let offer = InitIn { flags: answer.flags, ..offer };
+    Ok([request.header.as_bytes(), offer.as_bytes(), answer.flags_high.as_bytes()].concat())
+}
+
 /// The most pages that the buffer of a write of up to 1 MiB can touch. Each segment may begin and end within one.
 pub fn pages_for_any_write(page_bytes: u64) -> u16 {
     (abi::TRANSFER_BYTES_MAX as u64 / page_bytes) as u16 + 2 * SEGMENTS_MAX

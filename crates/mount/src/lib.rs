@@ -5,6 +5,7 @@
 //! - `callers` looks at the programs that call.
 //! - `watchdog` is a second process, which does for the kernel what a dead or paused node cannot.
 //! - `device` is the connection: [`allmend_fuse::Kernel`] for Linux.
+//! - `rejoin` lets a mount outlive its node.
 //! - `session` is the loop that ties them together, on the node's one thread.
 
 mod apart;
@@ -12,13 +13,17 @@ mod callers;
 mod device;
 mod mountpoint;
 mod polling;
+mod rejoin;
 mod session;
 mod threads;
 mod watchdog;
 
 pub use mountpoint::audience::single_user_notice;
 pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_if_empty};
-pub use session::{Ending, Session};
+pub use rejoin::heir::Heir;
+pub use rejoin::link::{Care, Exit, Link};
+pub use rejoin::supervisor::Supervisor;
+pub use session::{Ending, Session, exit_after};
 
 /// How to mount.
 // Each switch is off unless `allmend mount` turns it on. Its gain, and why it is off, are beside its flag in
@@ -37,8 +42,25 @@ pub struct Options {
     pub seals: bool,
     /// The directory of the volume to show, if not its root.
     pub root: Option<allmend_fs::FileId>,
+    /// The path by which that was asked for.
+    pub subdir: Option<std::path::PathBuf>,
     /// Whether `statx` gives the time of birth. The kernel then makes a further request in most calls that ask for it.
     pub birth_times: bool,
     /// Whether to do without everything that is newer than Linux 5.14, in order to test that.
     pub oldest_kernel: bool,
+}
+
+impl Options {
+    /// The flags among those that are on which hold for as long as the kernel has the mount.
+    fn fixed(&self) -> Vec<String> {
+        let flags = [
+            ("--read-only", self.read_only),
+            ("--suid", self.suid),
+            ("--dev", self.devices),
+            ("--birth-times", self.birth_times),
+            ("--oldest-kernel", self.oldest_kernel),
+        ];
+        let flags = flags.into_iter().filter(|(_, is_on)| *is_on).map(|(flag, _)| flag.to_owned());
+        flags.chain(self.subdir.iter().map(|path| format!("--subdir={}", path.display()))).collect()
+    }
 }

@@ -12,11 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use allmend_cluster::Stopped;
-use allmend_env::{now, spawn, timeout, yield_now};
+use allmend_env::{Task, now, spawn, timeout, yield_now};
 use allmend_format::SECTOR_BYTES;
 use allmend_fs::Fs;
+use allmend_fuse::protocol::abi::InHeader;
 use allmend_fuse::{Adapter, TURN, handshake};
 use bytes::Bytes;
+use zerocopy::FromBytes;
 
 use crate::Options;
 use crate::callers::procfs::Procfs;
@@ -24,6 +26,8 @@ use crate::device::Device;
 use crate::device::probe::probe;
 use crate::mountpoint::{Kind, Mountpoint};
 use crate::polling::{Polling, SHORT_WAIT};
+use crate::rejoin::heir::Heir;
+use crate::rejoin::link::{Exit, Link};
 use crate::threads::{self, spawn_blocking};
 use crate::watchdog::Watchdog;
 use crate::watchdog::gate::Gate;
@@ -38,9 +42,12 @@ pub struct Session {
     adapter: Rc<Adapter>,
     device: Rc<Device>,
     mountpoint: Arc<Mountpoint>,
-    /// The requests that were read while mounting.
-    unanswered: Vec<Bytes>,
+    /// The task that reads the requests.
+    requests: Task<()>,
     watchdog: Option<Watchdog>,
+    /// Set if the mount is to outlive this node.
+    link: Option<Rc<Link>>,
+    is_inherited: bool,
 }
 
 /// How a session ended.
@@ -52,11 +59,20 @@ pub enum Ending {
     LostPages,
     /// The node has stopped, for this reason. Its mount stays in place and fails every call.
     Stopped(String),
+    /// The same, or the node has handed over, and the calls wait for a successor. The process must [exit](Link::exit) so at once.
+    Succeeded(Exit, String),
 }
 
 impl Session {
-    /// Mounts `fs` on `path`, in place of a dead mount if there is one. Calls wait until [`Session::serve`].
-    pub async fn mount(fs: Rc<Fs>, path: &Path, options: &Options) -> io::Result<Self> {
+    /// Mounts `fs` on `path`, in place of a dead mount if there is one. [`Session::serve`] must follow at once.
+    ///
+    /// With a `link` to a supervisor, the mount outlives this node.
+    pub async fn mount(
+        fs: Rc<Fs>,
+        path: &Path,
+        options: &Options,
+        link: Option<Rc<Link>>,
+    ) -> io::Result<Self> {
         let procfs = Procfs::open(path)?;
         threads::reserve()?;
         let kind = spawn_blocking(probe).await??;
@@ -80,7 +96,14 @@ impl Session {
             gate.ok(),
             fs.cluster(),
             options,
+            link.as_deref().map(Link::relief),
         );
+        if let (Some(_), Err(error)) = (&link, &watchdog) {
+            let advice = "mount fusectl on /sys/fs/fuse/connections";
+            return Err(io::Error::other(format!(
+                "--rejoin needs a watchdog, which cannot start ({error}); {advice}"
+            )));
+        }
         let watchdog = watchdog.inspect_err(|error| {
             tracing::warn!(
                 "if killed, this node may linger ({error}), and its mappings may show old bytes; mount fusectl on \
@@ -101,13 +124,42 @@ impl Session {
             features,
         );
         adapter.scatter_ids();
-        Ok(Self {
-            adapter,
-            device,
-            mountpoint: Arc::new(mountpoint.ready()),
-            unanswered,
-            watchdog: watchdog.ok(),
-        })
+        if let Some((link, watchdog)) = link.as_ref().zip(watchdog.as_ref().ok()) {
+            let gate = watchdog.gate.iter().map(|gate| gate.0.as_fd());
+            let descriptors = Vec::from_iter([device.as_fd()].into_iter().chain(gate));
+            link.keep_tables(&adapter, None, &first_request, options)?;
+            link.has_mounted(&adapter, &mountpoint, &first_request, options, &descriptors)?;
+            link.begin_serving(&adapter);
+        }
+        let (requests, mountpoint) =
+            (read_requests(&adapter, &device, unanswered), Arc::new(mountpoint.ready()));
+        Ok(Self { adapter, device, mountpoint, requests, watchdog: watchdog.ok(), link, is_inherited: false })
+    }
+
+    /// Goes on with the mount of an earlier node. [`Session::serve`] must follow at once.
+    ///
+    /// If this fails or is cancelled, the mount waits for another successor, and this process must [exit](Link::exit).
+    pub async fn take_over(fs: Rc<Fs>, heir: Heir, options: &Options, link: Rc<Link>) -> io::Result<Self> {
+        let held = heir.held_requests();
+        let Heir { device, mountpoint, gate, features, first_request, root, tables, .. } = heir;
+        let (connection, relief) = (mountpoint.connection(), Some(link.relief()));
+        let watchdog =
+            Watchdog::start(connection, device.as_fd(), &device.board, gate, fs.cluster(), options, relief)?;
+        // To drop it would end the connection.
+        let watchdog = ManuallyDrop::new(watchdog);
+        let adapter = Adapter::showing(root, options.birth_times, fs, device.clone(), features);
+        link.keep_tables(&adapter, Some(tables), &first_request, options)?;
+        let number = |request: &Bytes| Some(InHeader::read_from_prefix(request).ok()?.0.unique);
+        let unanswered = Vec::from_iter(held.iter().filter_map(number));
+        let requests = read_requests(&adapter, &device, held);
+        tokio::select! {
+            biased;
+            reason = adapter.fs().stopped() => return Err(io::Error::other(reason)),
+            outcome = adapter.take_over(&unanswered) => outcome.map_err(io::Error::other)?,
+        };
+        link.begin_serving(&adapter);
+        let (mountpoint, watchdog) = (Arc::new(mountpoint.ready()), Some(ManuallyDrop::into_inner(watchdog)));
+        Ok(Self { adapter, device, mountpoint, requests, watchdog, link: Some(link), is_inherited: true })
     }
 
     /// A way to read the counters of every layer, which asks nothing of the kernel.
@@ -118,20 +170,30 @@ impl Session {
 
     /// Answers requests until the file system is unmounted, `quit` is ready, or the node stops.
     pub async fn serve(self, quit: impl Future<Output = ()>) -> Ending {
-        let Self { adapter, device, mountpoint, unanswered, watchdog } = self;
+        let Self { adapter, device, mountpoint, mut requests, watchdog, link, is_inherited } = self;
         // Unless the node leaves, its dead mount stays in place, so that jobs get errors. If it were removed, they
         // would go on writing into the directory beneath.
         let mountpoint = ManuallyDrop::new(mountpoint);
-        unanswered.into_iter().for_each(|request| adapter.accept(request));
-        let mut requests = spawn(answer_requests(adapter.clone(), device.clone()));
         // It runs on while the node leaves, since a drop of pages must not be cut short.
         let saver = adapter.clone();
         let saver = spawn(async move { saver.keep_saving_stores().await });
+        let mut has_handed_over = false;
         let leave = async {
-            tokio::select! {
-                biased;
-                () = &mut requests => {}
-                () = quit => {}
+            let mut quit = pin!(quit);
+            loop {
+                let link = tokio::select! {
+                    biased;
+                    () = &mut requests => break,
+                    () = &mut quit => break,
+                    Some(link) = async { link.as_ref()?.asked_to_hand_over().await; link.as_ref() } => link,
+                };
+                match adapter.hand_over().await {
+                    Ok(()) => {
+                        has_handed_over = true;
+                        return Ok(Ending::Succeeded(Exit::Replaced, "this node has handed over".into()));
+                    }
+                    Err(reason) => link.refuse(reason),
+                }
             }
             let (was_mounted, may_have_stores) = (!adapter.is_unmounted(), adapter.may_lack_stores());
             if let Some(gate) = watchdog.as_ref().and_then(|it| it.gate.as_ref()).filter(|_| !was_mounted) {
@@ -175,14 +237,26 @@ impl Session {
         };
         let ending = tokio::select! {
             biased;
-            reason = stopped => Ending::Stopped(reason.to_string()),
+            reason = stopped => match exit_after(&reason).filter(|_| link.is_some() && adapter.is_serving()) {
+                Some(exit) => Ending::Succeeded(exit, reason.to_string()),
+                None => Ending::Stopped(reason.to_string()),
+            },
             never = adapter.drop_pages_without_lease() => never,
-            never = let_reads_through(watchdog.as_ref(), &device, adapter.fs()) => never,
+            never = let_reads_through(watchdog.as_ref(), &device, adapter.fs(), is_inherited) => never,
             left = leave => left.unwrap_or_else(|error| Ending::Stopped(error.to_string())),
         };
-        requests.abort();
         saver.abort();
-        if !matches!(ending, Ending::Stopped(_)) {
+        if has_handed_over {
+            if let Some(gate) = watchdog.as_ref().and_then(|it| it.gate.as_ref()) {
+                gate.shut_for_good().await;
+            }
+            adapter.leave_to_successor().await;
+        }
+        requests.abort();
+        if matches!(ending, Ending::Succeeded(..)) {
+            // It takes charge when this process has ended.
+            std::mem::forget(watchdog);
+        } else if !matches!(ending, Ending::Stopped(_)) {
             // In this order, since the watchdog has last work to do on the connection.
             drop(watchdog);
             drop(ManuallyDrop::into_inner(mountpoint));
@@ -191,14 +265,33 @@ impl Session {
     }
 }
 
+/// How a node that has stopped for this `reason` asks for a successor. `None` if the volume is no longer what jobs take it for.
+pub fn exit_after(reason: &Stopped) -> Option<Exit> {
+    match reason {
+        Stopped::Fenced | Stopped::Evicted => Some(Exit::Replaced),
+        Stopped::Failed(_) => Some(Exit::Broken),
+        Stopped::ReservationLost | Stopped::RolledBack | Stopped::Left => None,
+    }
+}
+
+/// Accepts the requests that have been read already, and starts to read the others.
+fn read_requests(adapter: &Rc<Adapter>, device: &Rc<Device>, first: Vec<Bytes>) -> Task<()> {
+    first.into_iter().for_each(|request| adapter.accept(request));
+    spawn(answer_requests(adapter.clone(), device.clone()))
+}
+
 /// Returns once the disk has answered. Until then a node that is to leave may yet be ended as a crash would end it.
 async fn await_disk(fs: &Fs) {
     let _ = fs.cluster().disk().urgent().read(0, SECTOR_BYTES).await;
 }
 
 /// Serves the read gate, if there is one.
-async fn let_reads_through(watchdog: Option<&Watchdog>, device: &Device, fs: &Fs) -> ! {
-    if let Some(gate) = watchdog.and_then(|watchdog| watchdog.gate.as_ref())
+async fn let_reads_through(watchdog: Option<&Watchdog>, device: &Device, fs: &Fs, is_inherited: bool) -> ! {
+    let gate = watchdog.and_then(|watchdog| watchdog.gate.as_ref());
+    if let Some(gate) = gate.filter(|_| is_inherited).map(|gate| Gate(gate.0.clone())) {
+        _ = spawn_blocking(move || gate.allow_taken_reads()).await;
+    }
+    if let Some(gate) = gate
         && let Err(error) = gate.let_reads_through(device, fs.cluster()).await
     {
         fs.cluster().stop(format!("cannot serve the read gate: {error}"));

@@ -164,6 +164,13 @@ impl Fs {
         self.advisory.files.borrow().get(&handle.file()).is_some_and(|it| it.table.holds(locker, bytes))
     }
 
+    /// Whether any lock that was taken through `handle` is still held.
+    pub fn holds_locks(&self, handle: &Handle) -> bool {
+        let has =
+            |ticket| self.advisory.files.borrow().get(&handle.file()).is_some_and(|it| it.table.has(ticket));
+        handle.locking.get().is_some_and(|locking| has(locking.ticket()))
+    }
+
     /// Ends the locks of `locker` on these bytes, through whichever handle they were taken. It fails only if
     /// it would split a lock of a user who has [`LOCKS_PER_USER_MAX`], so never for the whole file.
     pub fn unlock(&self, handle: &Handle, locker: Locker, bytes: Range<u64>) -> Result<()> {

@@ -79,6 +79,11 @@ impl Table {
         self.claims.is_empty()
     }
 
+    /// Whether some claim was taken through the handle with this `ticket`.
+    pub fn has(&self, ticket: Ticket) -> bool {
+        self.by_ticket.range((ticket, Locker::LOWEST, 0)..(ticket + 1, Locker::LOWEST, 0)).next().is_some()
+    }
+
     /// The first lock in the way of `wanted`.
     pub fn obstacle(&self, wanted: &Claim, origin: Origin) -> Option<&Claim> {
         let own = Some(wanted.locker).filter(|_| origin == Origin::Here);

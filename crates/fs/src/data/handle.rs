@@ -64,6 +64,11 @@ impl Handle {
     pub fn file(&self) -> FileId {
         self.file
     }
+
+    /// How many of the losses that its file has counted need no report through it.
+    pub fn losses_seen(&self) -> u32 {
+        self.losses_seen.get()
+    }
 }
 
 impl Fs {
@@ -79,6 +84,30 @@ impl Fs {
             locking: OnceCell::new(),
         };
         Ok((locked.map_or_else(unpinned, |locked| self.handle(&locked)), attr))
+    }
+
+    /// Opens a file that an earlier node of this machine had open with these `rights`. Its close fails if writes have been
+    /// lost since `losses_seen`. If it `was_unnamed`, it may yet be linked.
+    pub async fn reopen(
+        &self,
+        file: FileId,
+        rights: u32,
+        losses_seen: u32,
+        was_unnamed: bool,
+    ) -> Result<(Handle, Attr)> {
+        restart_if_void(async || {
+            let locked = self.shared(file).await?;
+            let (handle, attr) = (self.handle(&locked), self.attr(&locked));
+            let open = handle.open.as_ref().expect("its lock is here");
+            open.is_linkable.update(|is| is || was_unnamed && attr.links == 0);
+            handle.losses_seen.set(losses_seen);
+            if rights & crate::WRITE != 0 && locked.fields().losses.get() != losses_seen {
+                open.failures.borrow_mut().1 = Some(Error::WritesLost);
+                handle.failures_seen.update(|seen| seen.wrapping_sub(1));
+            }
+            Ok((handle, attr))
+        })
+        .await
     }
 
     /// Opens `dir` if its lock is here, so that it survives its removal. This sends nothing.

@@ -26,6 +26,8 @@ use super::pages::{Filled, Pages};
 use super::receipts::Receipts;
 use super::size::Size;
 use crate::protocol::abi::{Attr, NodeId};
+use crate::tables::Tables;
+use crate::tables::inodes::InodeRecord;
 
 /// A name in one of the kernel's directories.
 pub type Name = (NodeId, Bytes);
@@ -45,7 +47,7 @@ pub struct Inode {
     /// Its one name, unless it has lost that. Only a FIFO or a socket can have more.
     names: RefCell<Vec<Name>>,
     /// The directory in which it last had a name.
-    last_parent: Cell<NodeId>,
+    pub(super) last_parent: Cell<NodeId>,
     /// Whether it was made for one call alone, after which the kernel may take it for dead.
     pub is_private: Cell<bool>,
     /// Its file, if the kernel has gone on using it after removing its name.
@@ -61,6 +63,8 @@ pub struct Inode {
     pub hidden_below: RefCell<BTreeSet<u64>>,
     /// The replies that have named it, less those that the kernel has forgotten.
     lookups: Cell<u64>,
+    /// What a successor will know of it.
+    pub record: Option<InodeRecord>,
 }
 
 /// What all the inodes of one file share.
@@ -151,6 +155,7 @@ pub struct Inodes {
     /// By directory, its forgotten inodes in which orphans have their names.
     lost_parents: FxHashMap<FileId, Vec<NodeId>>,
     last_id: u64,
+    tables: Option<Rc<Tables>>,
 }
 
 impl Inodes {
@@ -164,6 +169,18 @@ impl Inodes {
     /// programs and NFS clients keep, and may bring to another mount.
     pub fn scatter_ids(&mut self) {
         self.last_id += allmend_env::random() >> 1;
+    }
+
+    /// Gives each further inode a record in `tables`, and an id after `last_id`.
+    pub fn keep_in(&mut self, tables: Rc<Tables>, last_id: u64) {
+        (self.tables, self.last_id) = (Some(tables), last_id.max(self.last_id));
+    }
+
+    /// All of them, oldest first.
+    pub fn all(&self) -> Vec<Rc<Inode>> {
+        let mut all = Vec::from_iter(self.by_id.values().cloned());
+        all.sort_unstable_by_key(|inode| inode.id.0);
+        all
     }
 
     pub fn len(&self) -> usize {
@@ -209,7 +226,25 @@ impl Inodes {
     }
 
     /// Makes an inode for a reply, which is counted. It has no name yet.
-    pub fn add(&mut self, id: FileId, attributes: Attributes) -> Rc<Inode> {
+    pub fn add(&mut self, file: FileId, attributes: Attributes) -> Rc<Inode> {
+        self.last_id += 1;
+        let id = NodeId(self.last_id);
+        let record = self.tables.as_ref().map(|tables| tables.add_inode(id, file, &attributes.told()));
+        self.insert(id, file, attributes, record)
+    }
+
+    /// Makes an inode that an earlier process has given the kernel. It has no name yet.
+    pub(super) fn restore(&mut self, record: InodeRecord, attributes: Attributes) -> Rc<Inode> {
+        self.insert(record.id(), record.file(), attributes, Some(record))
+    }
+
+    fn insert(
+        &mut self,
+        node: NodeId,
+        id: FileId,
+        attributes: Attributes,
+        record: Option<InodeRecord>,
+    ) -> Rc<Inode> {
         let new_file = || {
             let (inodes, receipts, resizing, changes_beside_stores, pages, may_have_timeout, presence) =
                 Default::default();
@@ -224,9 +259,8 @@ impl Inodes {
                 presence,
             })
         };
-        self.last_id += 1;
         let inode = Rc::new(Inode {
-            id: NodeId(self.last_id),
+            id: node,
             file: self.files.entry(id).or_insert_with(new_file).clone(),
             size: Size::new(attributes.told().size),
             attributes,
@@ -243,7 +277,8 @@ impl Inodes {
             finders: Receipts::default(),
             times_found: Cell::default(),
             hidden_below: RefCell::default(),
-            lookups: Cell::new(1),
+            lookups: Cell::new(record.map_or(1, InodeRecord::lookups)),
+            record,
         });
         inode.file.inodes.borrow_mut().insert(inode.id.0, Rc::downgrade(&inode));
         self.by_id.insert(inode.id, inode.clone());
@@ -254,11 +289,13 @@ impl Inodes {
     pub fn repeat(&self, inode: &Inode) {
         assert!(!inode.is_forgotten(), "the kernel would get an inode that requests cannot find");
         inode.lookups.update(|lookups| lookups + 1);
+        inode.record.inspect(|record| record.set_lookups(inode.lookups.get()));
     }
 
     pub fn give_name(&mut self, name: Name, inode: Rc<Inode>) {
         self.take_name(&name);
         inode.last_parent.set(name.0);
+        inode.record.inspect(|record| record.set_name(name.0, &name.1));
         inode.names.borrow_mut().push(name.clone());
         let parent = self.parents.entry(name.0).or_default();
         parent.names += 1;
@@ -302,6 +339,7 @@ impl Inodes {
     pub fn take_name(&mut self, name: &Name) -> Option<Rc<Inode>> {
         let inode = self.unlist(name)?;
         inode.names.borrow_mut().retain(|other| other != name);
+        inode.record.filter(|_| inode.names.borrow().is_empty()).inspect(|record| record.clear_name());
         Some(inode)
     }
 
@@ -339,8 +377,10 @@ impl Inodes {
         let inode = self.get(id).filter(|_| id != NodeId::ROOT)?;
         inode.lookups.update(|count| count.saturating_sub(lookups));
         if !inode.is_forgotten() {
+            inode.record.inspect(|record| record.set_lookups(inode.lookups.get()));
             return None;
         }
+        self.tables.as_ref().zip(inode.record).inspect(|(tables, record)| tables.remove_inode(*record));
         for name in inode.names.borrow().iter() {
             self.unlist(name);
         }

@@ -131,6 +131,10 @@ impl Filled {
         !self.touches(&WHOLE_FILE)
     }
 
+    pub(super) fn may_be_anything(&self) {
+        self.add(&WHOLE_FILE);
+    }
+
     pub(super) fn bytes_at_most(&self) -> u64 {
         let (start, end) = self.bytes.get();
         self.sum.get().min(end - start)
@@ -247,6 +251,11 @@ impl File {
 
     pub(super) fn has_closed_lockers(&self) -> bool {
         self.pages.get().is_some_and(|pages| pages.closed_lockers.get() > 0)
+    }
+
+    /// Whether the kernel may have a copy of a dirty page that it has yet to send. See `write_backs`.
+    pub fn may_lack_write_backs(&self) -> bool {
+        self.pages.get().is_some_and(|pages| pages.is_drop_unproven.get() || pages.is_overdue(&WHOLE_FILE))
     }
 
     pub fn has_pages(&self) -> bool {

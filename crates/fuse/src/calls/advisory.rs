@@ -60,7 +60,7 @@ impl LockWaits {
     }
 
     /// A signal that comes during `prepare` is kept for the `wait`, and ends that only if the lock is not to be had at once.
-    async fn run(
+    pub async fn run(
         &self,
         unique: u64,
         prepare: impl Future<Output = Result<(), Errno>>,

@@ -119,6 +119,10 @@ impl Interrupts {
 
     /// Does the `rest` of a rename that has been made. A sender that is killed meanwhile is told that it has succeeded.
     pub async fn succeeding(&self, request: &Request, rest: impl Future<Output = ()>) {
+        let mut rest = std::pin::pin!(rest);
+        if futures::poll!(&mut rest).is_ready() {
+            return;
+        }
         self.made.borrow_mut().insert(request.header.unique);
         rest.await;
         self.made.borrow_mut().remove(&request.header.unique);

@@ -82,6 +82,15 @@ impl Reply {
         Self::Small(bytes, size_of::<T>())
     }
 
+    /// Takes its timeouts away.
+    pub fn grant_nothing(&mut self) {
+        match self {
+            Self::Attributes(_, timeouts) | Self::Statx(_, timeouts) => timeouts.fill(Timeout::NONE),
+            Self::Entry(entry) | Self::Created(entry, _) => entry.timeouts.fill(Timeout::NONE),
+            _ => {}
+        }
+    }
+
     /// What comes before the timeouts, the timeouts, and the two parts that follow them. It leaves out [`Self::Pieces`].
     pub fn parts(&self) -> (&[u8], &[Timeout], [&[u8]; 2]) {
         match self {

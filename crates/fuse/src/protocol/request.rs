@@ -8,6 +8,7 @@ use zerocopy::FromBytes;
 
 use super::abi::{InHeader, NodeId, Opcode, TransferIn, WRITE_CACHE};
 
+#[derive(Clone)]
 pub struct Request {
     pub header: InHeader,
     arguments: Bytes,
@@ -30,7 +31,8 @@ impl Request {
         Some(request)
     }
 
-    fn is_write_back(&self) -> bool {
+    /// Whether it writes back pages that were dirtied through a mapping.
+    pub fn is_write_back(&self) -> bool {
         self.opcode() == Some(Opcode::Write)
             && self.peek().is_ok_and(|write: TransferIn| write.flags & WRITE_CACHE != 0)
     }
@@ -42,6 +44,11 @@ impl Request {
 
     pub fn inode(&self) -> NodeId {
         NodeId(self.header.node)
+    }
+
+    /// All the arguments that have not been taken.
+    pub fn rest(&self) -> &[u8] {
+        &self.arguments
     }
 
     /// The next fixed-size argument, which stays to be taken.

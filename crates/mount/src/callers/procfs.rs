@@ -50,7 +50,12 @@ impl Procfs {
                  or mount it on a private mount for programs in its own"
             )));
         }
-        Ok(Self { own_uid: geteuid().as_raw(), own_uid_map: read("self", "uid_map").unwrap_or_default() })
+        Ok(Self::open_again())
+    }
+
+    /// For a mount that has passed [`Procfs::open`], and that may not be asked anything.
+    pub fn open_again() -> Self {
+        Self { own_uid: geteuid().as_raw(), own_uid_map: read("self", "uid_map").unwrap_or_default() }
     }
 
     /// See [`Kernel::serves`](allmend_fuse::Kernel::serves).
@@ -102,12 +107,12 @@ fn parse_map(map: &[u8]) -> Vec<Range<u64>> {
 }
 
 /// The file is not text: its first line has the thread's name, which may be any bytes but an unescaped newline.
-fn field<'a>(status: &'a [u8], name: &str) -> Option<&'a str> {
+pub(crate) fn field<'a>(status: &'a [u8], name: &str) -> Option<&'a str> {
     let value = status.split(|byte| *byte == b'\n').find_map(|line| line.strip_prefix(name.as_bytes()))?;
     str::from_utf8(value).ok()
 }
 
-fn numbers(status: &[u8], name: &str) -> Option<Vec<u32>> {
+pub(crate) fn numbers(status: &[u8], name: &str) -> Option<Vec<u32>> {
     field(status, name)?.split_ascii_whitespace().map(|number| number.parse().ok()).collect()
 }
 

@@ -7,7 +7,7 @@ use rustix::fs::{Mode, OFlags, Statx};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
 /// Tells one FUSE connection from all others, for as long as the kernel keeps its file system.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Connection {
     /// Zero, unless the mount is on a block device.
     pub major: u32,

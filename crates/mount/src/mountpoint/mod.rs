@@ -14,6 +14,7 @@ pub mod seal;
 pub mod spare;
 mod table;
 
+use std::ffi::OsString;
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -47,7 +48,34 @@ pub struct Mountpoint {
     seals: bool,
 }
 
+/// What a successor must know of a [`Mountpoint`].
+#[derive(Clone, Debug, serde::Serialize, serde::Deserialize)]
+pub struct Attachment {
+    path: OsString,
+    connection: Connection,
+    presence: Option<u64>,
+    id: u64,
+}
+
+impl Attachment {
+    pub fn connection(&self) -> Connection {
+        self.connection
+    }
+}
+
 impl Mountpoint {
+    /// One that an earlier node has attached. It stays if it is dropped before it is ready.
+    pub fn inherit(attachment: &Attachment, options: &Options) -> Self {
+        let Attachment { path, connection, presence, id } = attachment.clone();
+        Self { path: path.into(), connection, presence, id, stays: true, seals: options.seals }
+    }
+
+    /// What [`Mountpoint::inherit`] needs.
+    pub fn attachment(&self) -> Attachment {
+        let Self { connection, presence, id, .. } = *self;
+        Attachment { path: self.path.clone().into(), connection, presence, id }
+    }
+
     /// Mounts, in place of a dead mount if there is one, and returns the device that the requests will
     /// arrive on. It blocks while the kernel empties the dead mount's caches.
     pub fn attach(path: &Path, options: &Options, kind: Kind) -> io::Result<(Self, OwnedFd)> {

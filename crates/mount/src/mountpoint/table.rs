@@ -87,6 +87,11 @@ impl Mount {
         self.0.opt_fields.iter().any(|field| matches!(field, MountOptFields::Shared(_)))
     }
 
+    pub(crate) fn connection(&self) -> Connection {
+        let (major, minor) = self.0.majmin.split_once(':').unwrap_or_default();
+        Connection { major: major.parse().unwrap_or_default(), minor: minor.parse().unwrap_or_default() }
+    }
+
     pub(crate) fn is_of(&self, connection: Connection) -> bool {
         self.0.majmin == connection.to_string()
     }

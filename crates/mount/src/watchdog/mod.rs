@@ -5,7 +5,9 @@
 //!
 //! **While the node is silent, it lets the last unmount through,** which on a block device would wait for the node.
 //!
-//! **When the node ends,** it does the same, and raises those files' sizes. So a `splice` sends a request, and fails, where
+//! **If the mount outlives its node,** it goes on with those two until a successor serves (`relief`).
+//!
+//! **When the node ends** otherwise, it does the same, and raises those files' sizes. So a `splice` sends a request, and fails, where
 //! it would find an end that other nodes have since moved. A seek that the node has answered is first left to read the
 //! true size, however long that takes. The gate stays shut until then.
 //!
@@ -20,8 +22,9 @@
 
 mod combing;
 pub mod gate;
-mod messages;
+pub mod messages;
 mod process;
+mod relief;
 mod sweep;
 
 use std::io;
@@ -41,6 +44,7 @@ use crate::mountpoint::{Connection, open_abort_file};
 use crate::watchdog::gate::Gate;
 use crate::watchdog::messages::Messenger;
 use crate::watchdog::process::Watch;
+pub use crate::watchdog::relief::Relief;
 
 /// The second process. Dropping it has it do what it does when the node dies, and waits for that.
 pub struct Watchdog {
@@ -58,6 +62,7 @@ impl Watchdog {
         gate: Option<Gate>,
         cluster: &Cluster,
         options: &Options,
+        relief: Option<Relief<'_>>,
     ) -> io::Result<Self> {
         let abort = open_abort_file(connection)?;
         let told = Rc::downgrade(board);
@@ -80,6 +85,8 @@ impl Watchdog {
             listener: listener.as_ref().ok().map(|(listener, contact)| (listener, contact.token)),
             has_answered: false.into(),
             oldest_kernel: options.oldest_kernel,
+            relief,
+            punctuality: Default::default(),
         };
         // SAFETY: the child makes only async-signal-safe calls and never returns.
         let watchdog = match unsafe { libc::fork() } {

@@ -22,6 +22,7 @@ use crate::device::board::{List, Notices, SharedMemory};
 use crate::watchdog::combing::comb;
 use crate::watchdog::gate::Gate;
 use crate::watchdog::messages::Messenger;
+use crate::watchdog::relief::{Punctuality, Relief};
 use crate::watchdog::sweep::{STEP, Sweep};
 
 /// Those that cannot be dirty come first, since the others can use up the sweepers.
@@ -61,6 +62,9 @@ pub struct Watch<'a> {
     pub has_answered: Cell<bool>,
     /// As in [`Options`](crate::Options).
     pub oldest_kernel: bool,
+    /// Set if the mount is to outlive the node.
+    pub relief: Option<Relief<'a>>,
+    pub punctuality: Punctuality,
 }
 
 impl Watch<'_> {
@@ -68,18 +72,35 @@ impl Watch<'_> {
     pub fn run(&self, ready: RawFd) -> ! {
         self.set_up_process(ready);
         let silent_since = Cell::new(None);
-        let was_killed = self.watch_lease(|pause| {
+        let let_unmount_through = || {
             let end = self.notices.lease_end();
             // Not at once, since the pages come first.
             if self.unmount_waits && now() > end + Timing::LEASE && silent_since.get() != Some(end) {
                 silent_since.set(self.watch_for_unmount(end).then_some(end));
             }
+        };
+        let was_killed = self.watch_lease(|pause| {
+            let_unmount_through();
             // SAFETY: a plain system call.
             let is_orphan = unsafe { libc::getppid() } != self.node;
             let signal = await_signal(&[has_ended(), died()], if is_orphan { Duration::ZERO } else { pause });
             (is_orphan || signal.is_some()).then_some(signal != Some(has_ended()))
         });
+        self.punctuality.note_lease(self.notices.lease_end());
         self.notices.end_lease();
+        if let Some(relief) = self.relief.filter(|_| was_killed) {
+            let is_relieved = self.watch_lease(|pause| {
+                let_unmount_through();
+                relief.wait(self.node, self.notices, &self.punctuality, pause)
+            });
+            if is_relieved {
+                self.close_gate();
+                // The successor has dropped the pages.
+                self.stay_behind(&Sweep::new(self.notices, &[], &|_| true, &|| -1));
+                // SAFETY: it ends the process.
+                unsafe { libc::_exit(0) }
+            }
+        }
         self.watch_lease(|pause| {
             let left = self.notices.callers_kept_until().saturating_duration_since(now());
             thread::sleep(left.min(pause));
@@ -112,8 +133,9 @@ impl Watch<'_> {
     /// Closes every descriptor but the gate, the listener and these. The rest must never be used again.
     fn close_all_but(&self, [a, b, c]: [Option<RawFd>; 3]) {
         let gate = self.gate.get().map(|gate| gate.0.as_raw_fd());
+        let line = self.relief.map(|relief| relief.line.as_raw_fd());
         let mut kept =
-            [a, b, c, gate, self.listener.map(|(listener, _)| listener.as_raw_fd()), Some(RawFd::MAX)];
+            [a, b, c, gate, line, self.listener.map(|(listener, _)| listener.as_raw_fd()), Some(RawFd::MAX)];
         kept.sort_unstable();
         let mut first = 0;
         for fd in kept.into_iter().flatten() {
@@ -134,6 +156,7 @@ impl Watch<'_> {
                 return result;
             }
             let end = self.notices.lease_end();
+            self.punctuality.note_lease(end);
             lapse.take_if(|(since, ..)| *since != end);
             pause = end.saturating_duration_since(now());
             if !pause.is_zero() {
@@ -151,7 +174,9 @@ impl Watch<'_> {
                 })
             });
             sweep.advance(|inode| combers.iter().for_each(|combers| self.comb_file(inode, combers)));
-            self.answer(sweep.is_done() && self.notices.lease_end() == end);
+            let are_gone = sweep.is_done() && self.notices.lease_end() == end;
+            self.punctuality.note_pages(are_gone);
+            self.answer(are_gone);
             pause = if sweep.is_done() || sweep.asleep_for() > Timing::LEASE { SILENT_POLL } else { STEP };
         }
     }

@@ -1,0 +1,164 @@
+//! `allmend mount --rejoin`: the same command line as a supervisor, and as each of its nodes after the first.
+
+use std::pin::Pin;
+use std::process::ExitCode;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_cluster::wait_for_peers;
+use allmend_env::net::Listener;
+use allmend_env::{block_on, sleep};
+use allmend_format::{Superblock, VolumeId};
+use allmend_fs::{Fs, VolumeError};
+use allmend_iscsi::Disk;
+use allmend_mount::{Exit, Heir, Link, Session, Supervisor, exit_after};
+use anyhow::{Context, Result, anyhow, ensure};
+
+use super::{Args, say_ready, wait_for_ports};
+use crate::process::{QuitSignals, complain, quit_signal};
+
+/// The pause between two tries to reach the disk.
+const RETRY: Duration = Duration::from_millis(100);
+
+impl Args {
+    pub(super) fn supervise(&self) -> Result<ExitCode> {
+        let dir = self.dir.display();
+        if self.reload {
+            block_on(Supervisor::order_reload(&self.dir)).with_context(|| format!("cannot reload {dir}"))?;
+            return Ok(ExitCode::SUCCESS);
+        }
+        let code = block_on(Supervisor::run(&self.dir, say_ready));
+        code.map(ExitCode::from).with_context(|| format!("cannot serve {dir}"))
+    }
+
+    /// Takes over the mount of `volume` that `link` has brought, and serves it.
+    pub(super) async fn succeed(&self, link: Rc<Link>, volume: VolumeId) -> Result<()> {
+        let (mut quit, signals) = (std::pin::pin!(quit_signal()?), QuitSignals::new()?);
+        let dir = self.dir.display();
+        let mut joined = None;
+        let error = match self.take_over(&link, volume, quit.as_mut(), &mut joined).await {
+            Ok(Some((fs, session))) => {
+                let metrics = match self.metrics {
+                    Some(address) => Listener::bind(address)
+                        .await
+                        .inspect_err(|error| tracing::warn!("cannot serve metrics at {address}: {error}"))
+                        .ok(),
+                    None => None,
+                };
+                return self.serve_session(&fs, session, metrics, (quit, signals), Some(link)).await;
+            }
+            Ok(None) => {
+                tracing::info!("{dir} has been unmounted");
+                link.exit(Exit::Left)
+            }
+            Err(error) => error,
+        };
+        let stopped = joined.and_then(|fs: Rc<Fs>| fs.cluster().why_stopped());
+        match stopped
+            .map_or_else(|| exit_for(&error), |reason| exit_after(&reason))
+            .filter(|_| !link.is_upgrade())
+        {
+            Some(exit) => {
+                tracing::warn!("{error:#}; trying again");
+                link.exit(exit)
+            }
+            None if link.is_upgrade() => complain(format_args!("allmend: {error:#}")),
+            None => complain(format_args!(
+                "allmend: {error:#}; every call on {dir} fails until it is mounted again"
+            )),
+        }
+        link.exit(Exit::Failed)
+    }
+
+    /// `None` if it is unmounted first. The file system is left in `joined`, whatever follows.
+    async fn take_over(
+        &self,
+        link: &Rc<Link>,
+        volume: VolumeId,
+        mut quit: Pin<&mut impl Future<Output = ()>>,
+        joined: &mut Option<Rc<Fs>>,
+    ) -> Result<Option<(Rc<Fs>, Session)>> {
+        let (options, mut config) = (self.options(None), self.config());
+        config.is_successor = true;
+        let mut reached = None;
+        if link.is_upgrade() {
+            let (disk, superblock) = self.reach_disk().await?;
+            self.expect_same(&superblock, volume)?;
+            wait_for_peers(&disk, &superblock, &config.cluster).await?;
+            link.await_turn(&options).await?;
+            reached = Some(disk);
+        }
+        let heir = Heir::take(link, &options).await?;
+        let join = async {
+            let disk = match reached {
+                Some(disk) => disk,
+                None => {
+                    let (disk, superblock) = self.await_disk().await;
+                    self.expect_same(&superblock, volume)?;
+                    wait_for_peers(&disk, &superblock, &config.cluster).await?;
+                    disk
+                }
+            };
+            wait_for_ports(self.listen.into_iter().chain(self.metrics), None).await?;
+            Fs::mount(disk, config).await.with_context(|| format!("cannot join {} again", self.disk.url))
+        };
+        let interrupted = || anyhow!("interrupted before a node had taken the mount over");
+        let fs = tokio::select! {
+            biased;
+            () = heir.hold_requests() => return Ok(None),
+            fs = join => joined.insert(fs?).clone(),
+            () = &mut quit => return Err(interrupted()),
+        };
+        tokio::select! {
+            biased;
+            session = Session::take_over(fs.clone(), heir, &options, link.clone()) => Ok(Some((fs, session?))),
+            () = quit => Err(interrupted()),
+        }
+    }
+
+    async fn reach_disk(&self) -> Result<(Disk, Superblock)> {
+        let disk = self.disk.connect_for_streams(self.read_sessions).await?;
+        let superblock = allmend_fs::read_superblock(&disk).await?;
+        Ok((disk, superblock))
+    }
+
+    /// A node waits for its disk for as long as that is away, and so does a successor.
+    async fn await_disk(&self) -> (Disk, Superblock) {
+        let mut has_said = false;
+        loop {
+            match self.reach_disk().await {
+                Ok(reached) => return reached,
+                Err(error) if !std::mem::replace(&mut has_said, true) => {
+                    tracing::warn!(
+                        "calls on {} wait until the disk can be used: {error:#}",
+                        self.dir.display()
+                    );
+                }
+                Err(_) => {}
+            }
+            sleep(RETRY).await;
+        }
+    }
+
+    fn expect_same(&self, superblock: &Superblock, mounted: VolumeId) -> Result<()> {
+        let (url, found) = (&self.disk.url, superblock.volume);
+        ensure!(found == mounted, "{url} holds volume {found}, but the mount is of volume {mounted}");
+        Ok(superblock.features.check_writable()?)
+    }
+}
+
+/// How a successor that has met this `error` asks for another. `None` if that would do no better.
+fn exit_for(error: &anyhow::Error) -> Option<Exit> {
+    use allmend_cluster::Error::{Disk, Stopped};
+    let of_cluster = |error: &allmend_cluster::Error| match error {
+        Disk(_) => Some(Exit::Replaced),
+        Stopped(reason) => exit_after(reason),
+        _ => None,
+    };
+    match error.downcast_ref() {
+        Some(VolumeError::Cluster(error)) => of_cluster(error),
+        Some(VolumeError::Disk(_) | VolumeError::Journal(_) | VolumeError::Fs(_)) => Some(Exit::Broken),
+        Some(_) => None,
+        None => error.downcast_ref().and_then(of_cluster),
+    }
+}

@@ -1,0 +1,294 @@
+//! What each request passes on a mount that outlives its node.
+//!
+//! - All that a reply makes true is in the tables before the reply is sent.
+//! - A change is marked before it has any effect. If the node ends, the successor fails a marked request, and carries out
+//!   any other as if it were new.
+//! - A node that has stopped answers nothing more, and so leaves its requests to the successor.
+
+use std::cell::Cell;
+use std::future::pending;
+use std::rc::Rc;
+
+use allmend_env::failpoint;
+use rustix::io::Errno;
+use zerocopy::IntoBytes;
+
+use super::{Phase, Succession};
+use crate::calls::{Adapter, Answer};
+use crate::protocol::abi::{Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE};
+use crate::protocol::reply::Reply;
+use crate::protocol::request::Request;
+use crate::tables::{Field, Note, Record};
+
+/// The kernel adds this to the number of a request that it sends again (`FUSE_UNIQUE_RESEND`).
+pub const RESENT: u64 = 1 << 63;
+
+/// Must be kept until the reply has been sent.
+pub struct Admitted {
+    succession: Rc<Succession>,
+    unique: u64,
+    mark: Rc<Cell<Option<Record>>>,
+    is_working: bool,
+}
+
+impl Admitted {
+    pub fn replied(self) {
+        let Self { succession, unique, mark, is_working } = self;
+        // In this order, or a successor could carry the copy out again.
+        if !succession.precautions.kernel_resends {
+            succession.tables.write_note(Note::Request(unique), &[]);
+        }
+        mark.take().inspect(|mark| succession.tables.begun.remove(*mark));
+        if is_working {
+            succession.stop_working();
+        }
+    }
+}
+
+/// What a request is, as far as that matters here.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Kind {
+    /// It shows something, or changes nothing that a crash could undo.
+    Look,
+    /// It puts pages in the kernel.
+    Fill,
+    Change,
+    WriteBack,
+    /// It makes something durable.
+    Sync,
+    Release,
+}
+
+impl Kind {
+    fn of(opcode: Opcode, request: &Request) -> Self {
+        use Opcode::*;
+        let has = |flag| request.peek().is_ok_and(|it: TransferIn| it.flags & flag != 0);
+        match opcode {
+            Read if !has(TRANSFER_LOCK_OWNER) => Self::Fill,
+            Write if has(WRITE_CACHE) => Self::WriteBack,
+            Write | Setattr | Fallocate | Setxattr | Removexattr | Create | Tmpfile => Self::Change,
+            Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2 => Self::Change,
+            Flush | Fsync | Fsyncdir | Syncfs => Self::Sync,
+            Release | Releasedir => Self::Release,
+            _ => Self::Look,
+        }
+    }
+}
+
+/// The descriptor that a request has come through, if it says.
+fn handle_of(opcode: Opcode, request: &Request) -> Option<u64> {
+    use Opcode::*;
+    let is_first =
+        matches!(opcode, Read | Write | Flush | Fsync | Fallocate | Lseek | Getlk | Setlk | Setlkw)
+            || matches!(opcode, Release | Releasedir);
+    request.peek().ok().filter(|_| is_first)
+}
+
+impl Succession {
+    fn stop_working(&self) {
+        self.working.update(|count| count - 1);
+        if self.phase.get() == Phase::HandingOver && self.working.get() == 0 {
+            self.change.notify_waiters();
+        }
+    }
+
+    /// Keeps a copy of a request that the kernel would not send again.
+    fn keep_copy(&self, request: &Request) {
+        let (header, unique) = (self.tables.header, request.header.unique);
+        header.set(Field::LastRequest, unique.max(header.get(Field::LastRequest)));
+        self.tables.write_note(Note::Request(unique), &[request.header.as_bytes(), request.rest()].concat());
+    }
+}
+
+impl Adapter {
+    /// [`Adapter::carry_out`], with the tables kept.
+    pub(in crate::calls) async fn carry_out_on_record(
+        &self,
+        succession: &Rc<Succession>,
+        opcode: Opcode,
+        request: &mut Request,
+    ) -> (Answer, Option<Admitted>) {
+        let (thread, unique) = (request.header.thread, request.header.unique & !RESENT);
+        if self.cache.kernel.is_ours(thread) || self.following.is_walking(thread) {
+            // The takeover and the hand-over depend on these, and they end with this process.
+            let mut answer = self.carry_out(opcode, request).await;
+            answer
+                .iter_mut()
+                .filter(|_| succession.phase.get() != Phase::Serving)
+                .for_each(Reply::grant_nothing);
+            return (answer, None);
+        }
+        if !succession.precautions.kernel_resends {
+            succession.keep_copy(request);
+        }
+        let mut admitted =
+            Admitted { succession: succession.clone(), unique, mark: Rc::default(), is_working: false };
+        let (kind, handle) = (Kind::of(opcode, request), handle_of(opcode, request));
+        let answer = loop {
+            if succession.phase.get() != Phase::Serving
+                && let Err(errno) = Box::pin(self.wait_outside(succession, opcode, kind, request)).await
+            {
+                break Err(errno);
+            }
+            if let Some(refusal) = self.refusal_for(&admitted, opcode, kind, handle, request) {
+                break Err(refusal);
+            }
+            succession.working.update(|count| count + 1);
+            let unread = (opcode == Opcode::Setlkw).then(|| request.clone());
+            let answer = self.carry_out_admitted(&admitted, opcode, kind, request).await;
+            match (unread, &answer) {
+                // A hand-over has ended its wait for a lock. Either this process or the next takes that up again.
+                (Some(unread), Err(Errno::NOTCONN)) if self.is_serving() => *request = unread,
+                _ => {
+                    admitted.is_working = true;
+                    break self.put_on_record(succession, opcode, kind, handle, request, answer);
+                }
+            }
+            succession.stop_working();
+        };
+        (answer, Some(admitted))
+    }
+
+    /// Keeps a request waiting while the mount changes hands.
+    async fn wait_outside(
+        &self,
+        succession: &Succession,
+        opcode: Opcode,
+        kind: Kind,
+        request: &Request,
+    ) -> Result<(), Errno> {
+        let (unique, inode) = (request.header.unique, self.inode(request.inode()).ok());
+        let is_piece = || inode.as_ref().is_some_and(|it| it.file.pages().pieces.are_awaited_through(it.id));
+        match (succession.phase.get(), kind) {
+            (Phase::TakingOver, Kind::WriteBack) => return Err(Errno::IO),
+            (Phase::HandingOver, Kind::WriteBack) => return Ok(()),
+            (Phase::HandingOver, _) if opcode == Opcode::Write && is_piece() => return Ok(()),
+            _ => {}
+        }
+        // Its pages are locked, and the others must be dropped around them.
+        let _fill = inode.as_ref().zip(request.peek().ok()).filter(|_| kind == Kind::Fill).map(
+            |(inode, TransferIn { offset, size, .. })| {
+                self.cache.begin_fill(inode, offset..offset + u64::from(size), unique)
+            },
+        );
+        let is_open = || succession.phase.get() == Phase::Serving;
+        while opcode == Opcode::Setlkw && !is_open() {
+            let wait = async {
+                succession.until(is_open).await;
+                Ok(())
+            };
+            if self.lock_waits.run(unique, async { Ok(()) }, wait).await == Err(Errno::INTR) {
+                return Err(Errno::INTR);
+            }
+        }
+        succession.until(is_open).await;
+        Ok(())
+    }
+
+    /// The error for a request that an earlier process had begun, or that comes from a barred job.
+    fn refusal_for(
+        &self,
+        admitted: &Admitted,
+        opcode: Opcode,
+        kind: Kind,
+        handle: Option<u64>,
+        request: &Request,
+    ) -> Option<Errno> {
+        let succession = &admitted.succession;
+        let mut half_made = succession.half_made.borrow_mut();
+        if !half_made.is_empty()
+            && let Some(mark) = half_made.remove(&admitted.unique)
+        {
+            admitted.mark.set(Some(mark));
+            return Some(Errno::IO);
+        }
+        if !self.has_barred_jobs() || matches!(kind, Kind::Release | Kind::WriteBack) {
+            return None;
+        }
+        let is_flush = opcode == Opcode::Flush;
+        if !succession.jobs.refuses(request.header.thread, is_flush)
+            && !handle.is_some_and(|handle| succession.is_descriptor_barred(handle))
+        {
+            return None;
+        }
+        request.peek().ok().filter(|_| is_flush).inspect(|flush| self.end_locks(flush));
+        Some(Errno::IO)
+    }
+
+    async fn carry_out_admitted(
+        &self,
+        admitted: &Admitted,
+        opcode: Opcode,
+        kind: Kind,
+        request: &mut Request,
+    ) -> Answer {
+        let succession = &admitted.succession;
+        let is_risky = || match kind {
+            Kind::Change => true,
+            Kind::Look => self.file_of(request.inode()).is_some_and(|it| self.fs.unconfirmed(it).is_some()),
+            _ => false,
+        };
+        if !succession.risks.has_heard_from_disk(&self.fs) && is_risky() {
+            Box::pin(succession.hear_from_disk(&self.fs)).await;
+        }
+        if kind == Kind::Change {
+            let (tables, mark, unique) = (succession.tables.clone(), admitted.mark.clone(), admitted.unique);
+            allmend_fs::before_acting(move || mark.set(Some(tables.begun.add(&[unique]))));
+        }
+        let answer = self.carry_out(opcode, request).await;
+        if matches!(answer, Err(Errno::IO)) && self.is_serving() {
+            // The error may be the first sign of a fence.
+            _ = Box::pin(self.fs.cluster().restate()).await;
+        }
+        if self.fs.expect_not_stopped().is_err() && self.is_serving() {
+            return pending().await;
+        }
+        answer
+    }
+
+    /// Notes all that `answer` makes true. The reply must follow in this turn.
+    fn put_on_record(
+        &self,
+        succession: &Succession,
+        opcode: Opcode,
+        kind: Kind,
+        handle: Option<u64>,
+        request: &Request,
+        mut answer: Answer,
+    ) -> Answer {
+        if self.interrupts.is_abandoned(request) {
+            return answer;
+        }
+        let inode = self.inode(request.inode()).ok();
+        let found = match &answer {
+            Ok(Reply::Entry(entry) | Reply::Created(entry, _)) => self.inode(entry.inode()).ok(),
+            _ => None,
+        };
+        let shown = found.as_ref().or(inode.as_ref());
+        if let Some((inode, record)) = shown.and_then(|inode| Some((inode, inode.record?))) {
+            let told = inode.attributes.told();
+            record.set_told(&told);
+            if kind == Kind::Fill && answer.is_ok() {
+                record.set_pages(Some(&told));
+            }
+        }
+        self.record_descriptor(succession, opcode, handle, shown, request, &answer);
+        let inodes = [inode.as_deref(), found.as_deref()];
+        if self.record_risks(succession, opcode, kind, handle, inodes, request.header.thread) {
+            // The kernel would show it to others without asking.
+            answer.iter_mut().for_each(Reply::grant_nothing);
+        }
+        answer
+    }
+
+    /// Makes a change of a name or an attribute durable before it returns, if the mount takes that precaution.
+    ///
+    /// A close does that for the rest. So a program that has exited has lost nothing, and it does not matter whose job it was a step of.
+    pub(in crate::calls) async fn confirm_for_successor(&self) {
+        if self.succession.get().is_some_and(|it| it.precautions.confirms_names) {
+            failpoint("fuse.confirm.begin").await;
+            // It fails only if the node has stopped, and then the call gets no answer.
+            _ = Box::pin(self.fs.commit_all()).await;
+        }
+    }
+}

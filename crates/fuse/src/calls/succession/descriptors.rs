@@ -1,0 +1,172 @@
+//! The record of each open descriptor: enough to open it again, and to tell whose it is.
+
+use std::rc::Rc;
+
+use allmend_fs::{READ, WRITE};
+use zerocopy::FromBytes;
+
+use super::{Member, RESENT, Succession};
+use crate::cache::inodes::Inode;
+use crate::calls::handles::rights_for;
+use crate::calls::{Adapter, Answer};
+use crate::protocol::abi::{Attr, NodeId, Opcode, OpenOut};
+use crate::protocol::reply::Reply;
+use crate::protocol::request::Request;
+use crate::tables::{Field, Record};
+
+const HANDLE: usize = 0;
+const INODE: usize = 1;
+/// The flags of its `open`, with those below in the high half.
+const FLAGS: usize = 2;
+const OPENER: usize = 3;
+/// The number of the request that opened it. If that is sent again, the kernel has never had the descriptor.
+const REQUEST: usize = 4;
+/// See [`Handle::losses_seen`](allmend_fs::Handle::losses_seen).
+const LOSSES: usize = 5;
+/// Who last took a lock through it.
+const LOCKER: usize = 6;
+/// The file's `mtime` when it was opened.
+const MODIFIED: usize = 7;
+
+const IS_UNNAMED: u64 = 1 << 32;
+const HAS_LOCKS: u64 = 1 << 33;
+const IS_BARRED: u64 = 1 << 34;
+
+#[derive(Clone, Copy)]
+pub struct Descriptor(pub Record);
+
+fn modified(attr: &Attr) -> u64 {
+    (attr.mtime as u64).wrapping_mul(1_000_000_000).wrapping_add(attr.mtime_ns.into())
+}
+
+impl Descriptor {
+    pub fn handle(self) -> u64 {
+        self.0.get(HANDLE)
+    }
+
+    pub fn inode(self) -> NodeId {
+        NodeId(self.0.get(INODE))
+    }
+
+    pub fn flags(self) -> u32 {
+        self.0.get(FLAGS) as u32
+    }
+
+    pub fn opener(self) -> Member {
+        Member::from_word(self.0.get(OPENER))
+    }
+
+    pub fn request(self) -> u64 {
+        self.0.get(REQUEST)
+    }
+
+    pub fn losses_seen(self) -> u32 {
+        self.0.get(LOSSES) as u32
+    }
+
+    /// Whether the file had this `mtime` when it was last seen.
+    pub fn has_modified(self, attr: &Attr) -> bool {
+        self.0.get(MODIFIED) == modified(attr)
+    }
+
+    pub fn set_modified(self, attr: &Attr) {
+        self.0.set(MODIFIED, modified(attr));
+    }
+
+    /// Whether it allows a shared writable mapping.
+    pub fn can_store(self) -> bool {
+        rights_for(self.flags()) == READ | WRITE
+    }
+
+    pub fn is_unnamed(self) -> bool {
+        self.has(IS_UNNAMED)
+    }
+
+    /// Who may hold locks through it.
+    pub fn lockers(self) -> Option<[Member; 2]> {
+        self.has(HAS_LOCKS).then(|| [self.opener(), Member::from_word(self.0.get(LOCKER))])
+    }
+
+    pub fn is_barred(self) -> bool {
+        self.has(IS_BARRED)
+    }
+
+    pub fn bar(self) {
+        self.0.set(FLAGS, self.0.get(FLAGS) & !HAS_LOCKS | IS_BARRED);
+    }
+
+    fn has(self, flag: u64) -> bool {
+        self.0.get(FLAGS) & flag != 0
+    }
+}
+
+impl Succession {
+    pub(super) fn is_descriptor_barred(&self, handle: u64) -> bool {
+        self.descriptors.borrow().get(&handle).is_some_and(|it| it.is_barred())
+    }
+
+    pub(super) fn openers_of(&self, inode: &Inode) -> Vec<Member> {
+        self.descriptors.borrow().values().filter(|it| it.inode() == inode.id).map(|it| it.opener()).collect()
+    }
+
+    pub(super) fn remove_descriptor(&self, handle: u64) {
+        let mut all = self.descriptors.borrow_mut();
+        let Some(descriptor) = all.remove(&handle) else { return };
+        if descriptor.is_barred() {
+            self.has_barred_descriptors.set(all.values().any(|it| it.is_barred()));
+        }
+        self.tables.handles.remove(descriptor.0);
+    }
+}
+
+impl Adapter {
+    /// Notes what `answer` does to a descriptor of `inode`. `through` is the one that the request has come through.
+    pub(super) fn record_descriptor(
+        &self,
+        succession: &Succession,
+        opcode: Opcode,
+        through: Option<u64>,
+        inode: Option<&Rc<Inode>>,
+        request: &Request,
+        answer: &Answer,
+    ) {
+        let caller = || succession.jobs.member(request.header.thread).to_word();
+        let opened = match (opcode, answer, through) {
+            (Opcode::Open | Opcode::Opendir, Ok(Reply::Small(bytes, _)), _) => {
+                OpenOut::read_from_prefix(bytes).expect("it answers an open").0.handle
+            }
+            (_, Ok(Reply::Created(_, opened)), _) => opened.handle,
+            (Opcode::Release | Opcode::Releasedir, _, Some(handle)) => {
+                return succession.remove_descriptor(handle);
+            }
+            (Opcode::Setlk | Opcode::Setlkw | Opcode::Flush | Opcode::Fsync, _, Some(handle)) => {
+                let descriptor = succession.descriptors.borrow().get(&handle).copied();
+                let Some((Descriptor(record), open)) = descriptor.zip(self.handle(handle).ok()) else {
+                    return;
+                };
+                let holds = self.fs.holds_locks(&open.handle);
+                if holds && matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
+                    record.set(LOCKER, caller());
+                }
+                record.set(LOSSES, open.handle.losses_seen().into());
+                return record.set(FLAGS, record.get(FLAGS) & !HAS_LOCKS | if holds { HAS_LOCKS } else { 0 });
+            }
+            _ => return,
+        };
+        let inode = inode.expect("the kernel is being given it");
+        if inode.filled.is_empty() {
+            inode.record.inspect(|record| record.set_pages(None));
+        }
+        let (flags, losses) = match self.handle(opened) {
+            Ok(open) => (open.flags.into(), open.handle.losses_seen().into()),
+            Err(_) => (0, 0),
+        };
+        let flags = flags | if opcode == Opcode::Tmpfile { IS_UNNAMED } else { 0 };
+        let (unique, opener, header) = (request.header.unique & !RESENT, caller(), succession.tables.header);
+        header.set(Field::LastHandle, opened.max(header.get(Field::LastHandle)));
+        let words =
+            [opened, inode.id.0, flags, opener, unique, losses, opener, modified(&inode.attributes.told())];
+        let record = succession.tables.handles.add(&words);
+        succession.descriptors.borrow_mut().insert(opened, Descriptor(record));
+    }
+}

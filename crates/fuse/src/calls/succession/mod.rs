@@ -1,0 +1,153 @@
+//! Serving a mount that outlives its node. `journal/decisions/rejoining.md` has the argument.
+//!
+//! The node keeps [`Tables`] of what its kernel has and of who depends on anything that is not durable. When it has been
+//! fenced, has crashed or has handed over, a new process reads them and goes on with the same kernel.
+//!
+//! **No job goes on that may have lost something, or seen something that was lost.** Such a job is *barred*: every
+//! call of its processes fails from then on.
+//!
+//! - `admission` is what each request passes on its way in and out.
+//! - `risks` keeps the list of who would lose something, and keeps it short.
+//! - `descriptors` keeps the table of what is open.
+//! - `takeover` is a successor's first work, and `handover` the last work of a node that is upgraded.
+
+mod admission;
+mod descriptors;
+mod handover;
+mod risks;
+mod takeover;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::spawn;
+use futures::future::LocalBoxFuture;
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+
+pub use self::admission::RESENT;
+use self::descriptors::Descriptor;
+use self::risks::Risks;
+use super::Adapter;
+use crate::tables::{Record, Tables};
+
+/// A thread, and the process group that it was in when it called.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Member {
+    /// Zero if it is outside the node's PID namespace.
+    pub thread: u32,
+    /// The same.
+    pub group: u32,
+}
+
+impl Member {
+    fn to_word(self) -> u64 {
+        u64::from(self.group) << 32 | u64::from(self.thread)
+    }
+
+    fn from_word(word: u64) -> Self {
+        Self { thread: word as u32, group: (word >> 32) as u32 }
+    }
+}
+
+/// Which processes belong together, and which of them are barred. What it knows must outlive the node too.
+pub trait Jobs {
+    /// Who `thread` is. This is asked for each open and each change, and must be cheap.
+    fn member(&self, thread: u32) -> Member;
+
+    /// Bars the jobs of the `losers`. It fails, with the reason, if one of them cannot be kept from the mount.
+    fn bar(&self, losers: Vec<Member>) -> LocalBoxFuture<'_, Result<(), String>>;
+
+    /// Whether any job is barred.
+    fn is_any_barred(&self) -> bool;
+
+    /// Whether the job of `member` is.
+    fn is_barred(&self, member: Member) -> bool;
+
+    /// The same for a `thread` that is about to be refused if it is, and `is_closing` a file.
+    fn refuses(&self, thread: u32, is_closing: bool) -> bool;
+
+    /// The numbers of the files that barred processes have open for reading and writing, or mapped shared. `None` if
+    /// they cannot be told.
+    fn files_in_reach(&self) -> LocalBoxFuture<'_, Option<Vec<u64>>>;
+}
+
+/// How a node keeps its mount ready for a successor.
+#[derive(Clone, Copy, Debug)]
+pub struct Precautions {
+    /// How long a change that a job depends on may wait for its commit.
+    pub confirm_within: Duration,
+    /// Whether every change but a write is durable before it returns.
+    pub confirms_names: bool,
+    /// Whether the kernel can send the requests of an earlier process again, as it can from Linux 6.9.
+    pub kernel_resends: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Phase {
+    /// Programs wait, and every write-back is of a page from before.
+    TakingOver,
+    Serving,
+    /// Programs wait, and write-backs are carried out.
+    HandingOver,
+}
+
+pub struct Succession {
+    tables: Rc<Tables>,
+    jobs: Box<dyn Jobs>,
+    precautions: Precautions,
+    phase: Cell<Phase>,
+    /// Signalled when the phase changes, and when `working` falls to zero during a hand-over.
+    change: Notify,
+    /// How many calls have been let in and have not been answered.
+    working: Cell<usize>,
+    risks: Risks,
+    descriptors: RefCell<FxHashMap<u64, Descriptor>>,
+    has_barred_descriptors: Cell<bool>,
+    /// The changes that an earlier process had begun, by the numbers of their requests.
+    half_made: RefCell<FxHashMap<u64, Record>>,
+}
+
+impl Succession {
+    fn enter(&self, phase: Phase) {
+        self.phase.set(phase);
+        self.change.notify_waiters();
+    }
+
+    async fn until(&self, condition: impl Fn() -> bool) {
+        while !condition() {
+            self.change.notified().await;
+        }
+    }
+}
+
+impl Adapter {
+    /// Keeps `tables` from now on. It must come before the first request, and programs wait until [`Adapter::take_over`].
+    pub fn keep_tables(&self, tables: Rc<Tables>, jobs: Box<dyn Jobs>, precautions: Precautions) {
+        let succession = Rc::new(Succession {
+            tables,
+            jobs,
+            precautions,
+            phase: Phase::TakingOver.into(),
+            change: Notify::new(),
+            working: Cell::default(),
+            risks: Risks::default(),
+            descriptors: RefCell::default(),
+            has_barred_descriptors: Cell::default(),
+            half_made: RefCell::default(),
+        });
+        self.restore_tables(&succession);
+        spawn(succession.clone().keep_confirming(self.fs.clone()));
+        assert!(self.succession.set(succession).is_ok(), "there is one set of tables");
+    }
+
+    /// Whether some callers must be refused, so that no other thread may answer a request.
+    pub fn has_barred_jobs(&self) -> bool {
+        self.succession.get().is_some_and(|it| it.jobs.is_any_barred() || it.has_barred_descriptors.get())
+    }
+
+    fn succession(&self) -> &Rc<Succession> {
+        self.succession.get().expect("the tables are kept")
+    }
+}

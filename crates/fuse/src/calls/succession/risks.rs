@@ -1,0 +1,241 @@
+//! Who would lose something if the node ended now, and keeping them few.
+//!
+//! A thread is entered before it is told of a change that is not durable, whether that is its own or a neighbour's. It is
+//! taken out once the change is durable, which this node hurries.
+//!
+//! A node that is cut off goes on answering until its lease ends, and nothing of that time will ever be durable. So no
+//! change is begun, and none that is unconfirmed is shown, unless the disk has answered a moment ago.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep, spawn};
+use allmend_format::{FileId, SECTOR_BYTES};
+use allmend_fs::{Commit, Fs, Unconfirmed};
+use rustc_hash::FxHashMap;
+use tokio::sync::Notify;
+
+use super::admission::Kind;
+use super::{Member, Succession};
+use crate::cache::inodes::Inode;
+use crate::calls::Adapter;
+use crate::protocol::abi::{NodeId, Opcode};
+use crate::tables::Record;
+
+/// How lately the disk must have answered. Jobs that change something within this time after a cut are lost.
+const HEARD_WITHIN: Duration = Duration::from_millis(4);
+
+/// What is lost along with a change.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) enum Stake {
+    Job(Member),
+    /// Its close must fail, whichever process makes it.
+    Descriptor(u64),
+    /// Whoever has the inode open can see it in the pages.
+    Pages(NodeId),
+}
+
+impl Stake {
+    fn to_words(self) -> [u64; 2] {
+        match self {
+            Self::Job(member) => [1, member.to_word()],
+            Self::Descriptor(handle) => [2, handle],
+            Self::Pages(inode) => [3, inode.0],
+        }
+    }
+
+    pub fn of(record: Record) -> Self {
+        match (record.get(0), record.get(1)) {
+            (1, word) => Self::Job(Member::from_word(word)),
+            (2, handle) => Self::Descriptor(handle),
+            (_, inode) => Self::Pages(NodeId(inode)),
+        }
+    }
+}
+
+type Stakes = FxHashMap<Stake, Record>;
+
+/// Those who depend on the writes to one file.
+#[derive(Default)]
+struct OnWrites {
+    waiting: Stakes,
+    /// Those whose writes are being confirmed, if any are.
+    confirming: Option<Stakes>,
+}
+
+#[derive(Default)]
+pub struct Risks {
+    on_commits: RefCell<FxHashMap<Stake, (Commit, Record)>>,
+    on_writes: RefCell<BTreeMap<FileId, OnWrites>>,
+    entered: Notify,
+    heard_at: Cell<Instant>,
+    is_asking: Cell<bool>,
+    heard: Notify,
+}
+
+impl Risks {
+    pub fn has_heard_from_disk(&self, fs: &Fs) -> bool {
+        let now = now();
+        now < self.heard_at.get() + HEARD_WITHIN && now < fs.cluster().lease_end()
+    }
+}
+
+impl Succession {
+    /// Returns once the disk has answered and the node has its lease, or has stopped.
+    pub(super) async fn hear_from_disk(self: &Rc<Self>, fs: &Rc<Fs>) {
+        loop {
+            _ = fs.cluster().lease().await;
+            if now() >= self.risks.heard_at.get() + HEARD_WITHIN {
+                let heard = self.risks.heard.notified();
+                self.ask_disk(fs);
+                heard.await;
+            }
+            if now() < fs.cluster().lease_end() || fs.cluster().why_stopped().is_some() {
+                return;
+            }
+        }
+    }
+
+    fn ask_disk(self: &Rc<Self>, fs: &Rc<Fs>) {
+        if self.risks.is_asking.replace(true) {
+            return;
+        }
+        let (this, disk) = (self.clone(), fs.cluster().disk().urgent());
+        spawn(async move {
+            // Even an error is an answer.
+            _ = disk.read(0, SECTOR_BYTES).await;
+            this.risks.heard_at.set(now());
+            this.risks.is_asking.set(false);
+            this.risks.heard.notify_waiters();
+        });
+    }
+
+    /// False if it was entered already.
+    fn enter_risk(&self, stake: Stake, file: FileId, what: Unconfirmed) -> bool {
+        let mut is_new = false;
+        let mut add = || {
+            is_new = true;
+            self.risks.entered.notify_one();
+            self.tables.risks.add(&stake.to_words())
+        };
+        match what {
+            Unconfirmed::Changes(commit) => {
+                let mut all = self.risks.on_commits.borrow_mut();
+                let (last, _) = all.entry(stake).or_insert_with(|| (commit, add()));
+                *last = commit.max(*last);
+            }
+            Unconfirmed::Writes => {
+                let mut all = self.risks.on_writes.borrow_mut();
+                all.entry(file).or_default().waiting.entry(stake).or_insert_with(add);
+            }
+        }
+        is_new
+    }
+
+    fn clear(&self, stakes: Stakes) {
+        stakes.into_values().for_each(|record| self.tables.risks.remove(record));
+    }
+
+    fn clear_committed(&self, fs: &Fs) {
+        self.risks.on_commits.borrow_mut().retain(|_, (commit, record)| {
+            let is_safe = fs.is_committed(*commit);
+            is_safe.then(|| self.tables.risks.remove(*record));
+            !is_safe
+        });
+    }
+
+    /// Takes out those for whom a `close` or an `fsync` of `file` has left nothing to lose.
+    fn clear_confirmed(&self, fs: &Fs, file: FileId) {
+        self.clear_committed(fs);
+        if let Some(all) = self.risks.on_writes.borrow_mut().get_mut(&file)
+            && fs.unconfirmed(file).is_none()
+        {
+            self.clear(std::mem::take(&mut all.waiting));
+            all.confirming.iter_mut().for_each(|stakes| self.clear(std::mem::take(stakes)));
+        }
+    }
+
+    /// Has everything committed that somebody depends on, soon after he is entered.
+    pub(super) async fn keep_confirming(self: Rc<Self>, fs: Rc<Fs>) {
+        let is_committing = Rc::new(Cell::new(false));
+        while fs.cluster().why_stopped().is_none() {
+            if self.risks.on_commits.borrow().is_empty() && self.risks.on_writes.borrow().is_empty() {
+                self.risks.entered.notified().await;
+            }
+            sleep(self.precautions.confirm_within).await;
+            // Each file by itself, since one may wait for a silent node.
+            self.risks.on_writes.borrow_mut().retain(|file, all| {
+                if all.confirming.is_none() && !all.waiting.is_empty() {
+                    all.confirming = Some(std::mem::take(&mut all.waiting));
+                    spawn(self.clone().confirm_file(fs.clone(), *file));
+                }
+                all.confirming.is_some()
+            });
+            self.clear_committed(&fs);
+            if !self.risks.on_commits.borrow().is_empty() && !is_committing.replace(true) {
+                let (this, fs, is_committing) = (self.clone(), fs.clone(), is_committing.clone());
+                spawn(async move {
+                    _ = fs.commit_all().await;
+                    this.clear_committed(&fs);
+                    is_committing.set(false);
+                });
+            }
+        }
+    }
+
+    async fn confirm_file(self: Rc<Self>, fs: Rc<Fs>, file: FileId) {
+        let is_durable = fs.confirm_writes(file).await.is_ok();
+        let mut files = self.risks.on_writes.borrow_mut();
+        let all = files.get_mut(&file).expect("it stays while it is being confirmed");
+        for (stake, record) in all.confirming.take().into_iter().flatten() {
+            let spare = if is_durable { Some(record) } else { all.waiting.insert(stake, record) };
+            spare.inspect(|record| self.tables.risks.remove(*record));
+        }
+    }
+}
+
+impl Adapter {
+    /// Enters whoever comes to depend on something unconfirmed by a reply about these `inodes`. Returns whether anyone does.
+    pub(super) fn record_risks(
+        &self,
+        succession: &Succession,
+        opcode: Opcode,
+        kind: Kind,
+        handle: Option<u64>,
+        inodes: [Option<&Inode>; 2],
+        thread: u32,
+    ) -> bool {
+        let mut is_risky = false;
+        let job = std::cell::LazyCell::new(|| Stake::Job(succession.jobs.member(thread)));
+        for inode in inodes.into_iter().flatten() {
+            let file = inode.file.id;
+            let what = match kind {
+                Kind::Release => None,
+                Kind::Sync => {
+                    succession.clear_confirmed(&self.fs, file);
+                    None
+                }
+                _ => self.fs.unconfirmed(file),
+            };
+            // Such a change may lie in other files too.
+            let commit = self.fs.open_commit().filter(|_| kind == Kind::Change && opcode != Opcode::Write);
+            for what in what.into_iter().chain(commit.map(Unconfirmed::Changes)) {
+                is_risky = true;
+                let enter = |stake| succession.enter_risk(stake, file, what);
+                match kind {
+                    Kind::Fill | Kind::WriteBack => {
+                        // They may close it before this is durable.
+                        if enter(Stake::Pages(inode.id)) {
+                            succession.openers_of(inode).into_iter().for_each(|it| _ = enter(Stake::Job(it)));
+                        }
+                    }
+                    _ => _ = enter(*job),
+                }
+                handle.filter(|_| kind == Kind::Change).inspect(|it| _ = enter(Stake::Descriptor(*it)));
+            }
+        }
+        is_risky
+    }
+}

@@ -1,0 +1,289 @@
+//! Going on with a kernel that an earlier process has served.
+//!
+//! No program is answered until the kernel doubts all that it was told, has lost every page, and has each open file's
+//! size; and until every job is barred that may have lost something.
+//!
+//! A page belongs to an inode and not to a job, and a store to it asks nobody. So an inode whose pages a barred job can
+//! dirty, or that may have shown wrong bytes, is *disowned*: the node forgets it. Its fills and write-backs fail from
+//! then on, and the next lookup gives the file another inode.
+//!
+//! The process may end at any point, and the next one then starts again. So evidence is erased only after its verdict
+//! has been stored.
+
+use std::collections::BTreeSet;
+use std::rc::Rc;
+
+use allmend_env::{Instant, Pace, failpoint, sleep_until, spawn};
+use allmend_fs::{EXECUTE, Error};
+use futures::{StreamExt, stream};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use super::descriptors::Descriptor;
+use super::risks::Stake;
+use super::{Member, Phase, RESENT, Succession};
+use crate::cache::inodes::Inode;
+use crate::cache::pages::WHOLE_FILE;
+use crate::cache::to_wire;
+use crate::calls::Adapter;
+use crate::calls::following::Cause;
+use crate::calls::handles::rights_for;
+use crate::kernel::LAST_SIZE;
+use crate::protocol::abi::NodeId;
+use crate::protocol::notification::Notification;
+use crate::tables::{Field, Note};
+
+/// How many files are opened, or directories followed, at a time.
+const AT_ONCE: usize = 64;
+
+/// What has been lost.
+#[derive(Default)]
+struct Verdict {
+    losers: BTreeSet<Member>,
+    descriptors: Vec<Descriptor>,
+    disowned: BTreeSet<u64>,
+}
+
+impl Verdict {
+    fn lose_locks(&mut self, descriptor: Descriptor) {
+        if let Some(lockers) = descriptor.lockers() {
+            self.losers.extend(lockers);
+            self.descriptors.push(descriptor);
+        }
+    }
+}
+
+impl Adapter {
+    /// Reads what the kernel has, so that requests can find it.
+    pub(super) fn restore_tables(&self, succession: &Succession) {
+        let tables = &succession.tables;
+        self.cache.restore(tables);
+        self.handles.go_on_after(tables.header.get(Field::LastHandle));
+        let descriptors = tables.handles.records().map(Descriptor).map(|it| (it.handle(), it));
+        succession.descriptors.replace(descriptors.collect());
+        succession.half_made.replace(tables.begun.records().map(|mark| (mark.get(0), mark)).collect());
+    }
+
+    /// Makes the kernel safe to serve, and bars the jobs that have lost something. `unanswered` has the numbers of all
+    /// the requests that an earlier process had read, and perhaps others. Returns how many processes had lost something.
+    ///
+    /// It fails, with the reason, if the mount cannot go on. Otherwise [`Adapter::begin_serving`] must follow.
+    pub async fn take_over(&self, unanswered: &[u64]) -> Result<usize, String> {
+        let succession = self.succession();
+        let (tables, header) = (&succession.tables, succession.tables.header);
+        if header.get(Field::IsIncomplete) != 0 {
+            return Err("the kernel had more than the tables could hold".into());
+        }
+        let unanswered = FxHashSet::from_iter(unanswered.iter().map(|unique| unique & !RESENT));
+        succession.half_made.borrow_mut().retain(|unique, mark| {
+            unanswered.contains(unique) || {
+                tables.begun.remove(*mark);
+                false
+            }
+        });
+        let mut open = FxHashMap::<NodeId, Vec<Descriptor>>::default();
+        for descriptor in Vec::from_iter(succession.descriptors.borrow().values().copied()) {
+            match unanswered.contains(&descriptor.request()) || self.inode(descriptor.inode()).is_err() {
+                true => succession.remove_descriptor(descriptor.handle()),
+                false => open.entry(descriptor.inode()).or_default().push(descriptor),
+            }
+        }
+        let inodes = self.cache.doubt_everything().await;
+        let mut verdict = Verdict::default();
+        let risks = Vec::from_iter(tables.risks.records());
+        let mut tainted = FxHashSet::default();
+        for stake in risks.iter().map(|it| Stake::of(*it)).filter(|_| header.get(Field::IsOrderly) == 0) {
+            match stake {
+                Stake::Job(member) => _ = verdict.losers.insert(member),
+                Stake::Descriptor(handle) => {
+                    verdict.descriptors.extend(succession.descriptors.borrow().get(&handle));
+                }
+                Stake::Pages(inode) => _ = tainted.insert(inode),
+            }
+        }
+        self.reopen_all(succession, &open, &tainted, &mut verdict).await?;
+        // A program may be using it without a descriptor. See `removed`.
+        let nameless =
+            inodes.iter().filter(|it| it.record.is_some() && it.name().is_none() && it.opens.get() == 0);
+        let keep = async |inode: &Rc<Inode>| {
+            let opened = self.fs.open(inode.file.id).await.ok().filter(|(_, attr)| attr.links == 0);
+            inode.kept.replace(opened.map(|(handle, _)| handle));
+        };
+        stream::iter(nameless).for_each_concurrent(AT_ONCE, keep).await;
+        for descriptor in self.take_locks_back(succession).await.map_err(|error| error.to_string())? {
+            verdict.lose_locks(descriptor);
+        }
+        self.pass_verdict(succession, &open, &mut verdict).await?;
+        risks.into_iter().for_each(|record| tables.risks.remove(record));
+        failpoint("fuse.takeover.judged").await;
+
+        let inodes = stream::iter(inodes.iter().filter(|inode| !inode.is_forgotten()));
+        let need_work =
+            inodes.filter(|inode| std::future::ready(inode.opens.get() > 0 || !inode.filled.is_empty()));
+        need_work.for_each_concurrent(AT_ONCE, |inode| self.renew(inode)).await;
+        if !succession.half_made.borrow().is_empty() {
+            // Until then a directory's owner might yet make a change whose call is about to fail.
+            sleep_until(Instant::from_nanos(header.get(Field::CallersKeptUntil))).await;
+        }
+        Ok(verdict.losers.len())
+    }
+
+    /// Lets programs in, after [`Adapter::take_over`].
+    pub fn begin_serving(&self) {
+        let succession = self.succession();
+        succession.tables.header.set(Field::PagesWentInTime, 0);
+        succession.tables.header.set(Field::IsOrderly, 0);
+        succession.tables.write_note(Note::Bequest, &[]);
+        // A rename that fails may have reached the tables, and has not reached the kernel.
+        let may_be_misnamed = !succession.half_made.borrow().is_empty();
+        spawn(self.this.upgrade().expect("it is in use").follow_all(may_be_misnamed));
+        succession.enter(Phase::Serving);
+    }
+
+    /// Opens each file again, and finds those whose pages may have been wrong or dirty.
+    async fn reopen_all(
+        &self,
+        succession: &Succession,
+        open: &FxHashMap<NodeId, Vec<Descriptor>>,
+        tainted: &FxHashSet<NodeId>,
+        verdict: &mut Verdict,
+    ) -> Result<(), String> {
+        let went_in_time = succession.tables.header.get(Field::PagesWentInTime) != 0;
+        let reopen = async |(id, descriptors): (&NodeId, &Vec<Descriptor>)| {
+            let inode = self.inode(*id).expect("the kernel has it open");
+            let pages = inode.record.filter(|record| record.may_have_pages());
+            let may_be_dirty = pages.is_some()
+                && self.cache.features.maps_direct_files
+                && descriptors.iter().any(|it| it.can_store());
+            let is_sound = match may_be_dirty || tainted.contains(id) {
+                true => Ok(false),
+                false => self.reopen(&inode, descriptors).await.map(|attr| {
+                    went_in_time || pages.zip(attr).is_none_or(|(pages, attr)| pages.pages_match(&attr))
+                }),
+            };
+            (*id, pages.is_some(), is_sound)
+        };
+        let mut outcomes = stream::iter(open).map(reopen).buffer_unordered(AT_ONCE);
+        while let Some((id, had_pages, is_sound)) = outcomes.next().await {
+            self.fs.expect_not_stopped().map_err(|error| error.to_string())?;
+            let has_shown_wrong = match is_sound {
+                Ok(true) => continue,
+                Ok(false) => true,
+                // It has been freed, or is damaged. Each call on it fails, which is no silent loss.
+                Err(_) => had_pages && !went_in_time,
+            };
+            verdict.disowned.insert(id.0);
+            verdict.losers.extend(open[&id].iter().filter(|_| has_shown_wrong).map(|it| it.opener()));
+        }
+        Ok(())
+    }
+
+    /// Gives `inode` its `descriptors` back. Returns the file's attributes, unless it is a directory.
+    async fn reopen(
+        &self,
+        inode: &Rc<Inode>,
+        descriptors: &[Descriptor],
+    ) -> Result<Option<crate::protocol::abi::Attr>, Error> {
+        let mut last = None;
+        for descriptor in descriptors {
+            let (number, flags) = (descriptor.handle(), descriptor.flags());
+            if inode.file.id.is_directory() {
+                self.handles.as_number(number, || self.handles.add_directory(inode));
+                self.keep_while_open(&self.handles.directory(number).expect("it was added"), inode.file.id);
+                continue;
+            }
+            let (rights, losses) = (rights_for(flags), descriptor.losses_seen());
+            let (handle, attr) =
+                self.fs.reopen(inode.file.id, rights, losses, descriptor.is_unnamed()).await?;
+            // Nothing has kept other nodes from writing to a program that was running here.
+            if rights == EXECUTE && !descriptor.has_modified(&to_wire(&attr)) {
+                return Err(Error::Stale);
+            }
+            let mapper = self.mapper_for(inode, flags).await;
+            self.handles.as_number(number, || self.opened(inode, handle, flags, mapper));
+            last = Some(to_wire(&attr));
+        }
+        Ok(last)
+    }
+
+    /// Bars the jobs, and disowns the inodes. Each may lead to more of the other.
+    async fn pass_verdict(
+        &self,
+        succession: &Succession,
+        open: &FxHashMap<NodeId, Vec<Descriptor>>,
+        verdict: &mut Verdict,
+    ) -> Result<(), String> {
+        let (jobs, mut barred) = (&succession.jobs, BTreeSet::new());
+        loop {
+            let disowned = verdict.disowned.clone();
+            disowned.iter().flat_map(|id| &open[&NodeId(*id)]).for_each(|it| verdict.lose_locks(*it));
+            let news = Vec::from_iter(verdict.losers.difference(&barred).copied());
+            if !news.is_empty() {
+                barred.extend(&news);
+                jobs.bar(news).await?;
+            }
+            let can_store = |(_, descriptors): &(&NodeId, &Vec<Descriptor>)| {
+                self.cache.features.maps_direct_files && descriptors.iter().any(|it| it.can_store())
+            };
+            if jobs.is_any_barred() && open.iter().any(|it| can_store(&it)) {
+                let in_reach = jobs.files_in_reach().await;
+                for (id, descriptors) in open.iter().filter(can_store) {
+                    if descriptors.iter().any(|it| it.can_store() && jobs.is_barred(it.opener()))
+                        || self.file_of(*id).is_some_and(|file| {
+                            in_reach.as_ref().is_none_or(|it| it.contains(&file.block().0))
+                        })
+                    {
+                        verdict.disowned.insert(id.0);
+                    }
+                }
+            }
+            if verdict.disowned == disowned {
+                break;
+            }
+        }
+        verdict.descriptors.iter().for_each(|descriptor| descriptor.bar());
+        for id in verdict.disowned.iter().copied().map(NodeId) {
+            for descriptor in &open[&id] {
+                self.handles.close(descriptor.handle());
+                succession.remove_descriptor(descriptor.handle());
+            }
+            self.cache.forget(id, u64::MAX);
+            let kernel = self.cache.kernel.clone();
+            spawn(async move {
+                kernel.notify(Notification::DropPages(id, WHOLE_FILE)).await;
+                // At its old end, `splice` would send no request.
+                kernel.notify(Notification::RaiseSize(id, LAST_SIZE)).await
+            });
+        }
+        succession
+            .has_barred_descriptors
+            .set(succession.descriptors.borrow().values().any(|it| it.is_barred()));
+        Ok(())
+    }
+
+    /// Drops the pages of `inode`, and does for an open file what an `open` does.
+    async fn renew(&self, inode: &Rc<Inode>) {
+        self.cache.drop_pages(&inode.file, WHOLE_FILE, |other| other.id == inode.id).await;
+        inode.record.inspect(|record| record.set_pages(None));
+        if inode.opens.get() == 0 || inode.file.id.is_directory() {
+            return;
+        }
+        let Ok(attr) = self.fs.getattr(inode.file.id).await else { return };
+        self.cache.raise_unless_current(&inode.file, attr.size).await;
+        self.cache.lower_for_appends(inode, attr.size).await;
+        self.cache.bring_owner(&inode.file, &attr, |other| other.id == inode.id).await;
+    }
+
+    /// Brings each directory to where it is now, since no move was heard of while there was no node.
+    async fn follow_all(self: Rc<Self>, must_walk: bool) {
+        let (mut directories, pace) = (self.cache.inodes.borrow().all(), Pace::default());
+        directories.retain(|inode| crate::calls::moves::can_move(inode));
+        let follow = async |inode: Rc<Inode>| {
+            pace.step().await;
+            inode.file.presence.get_or_init(|| self.fs.be_present_in(inode.file.id));
+            if inode.name().is_some() {
+                self.follow(&inode, if must_walk { Cause::Dropped } else { Cause::Moved(None) }).await;
+            }
+        };
+        stream::iter(directories).for_each_concurrent(AT_ONCE, follow).await;
+    }
+}

@@ -1,0 +1,121 @@
+//! The record of one of the kernel's inodes.
+//!
+//! A count of lookups is raised before its reply and lowered after its `FORGET`. So after a crash it can be too high,
+//! which keeps a record for nothing, but never too low.
+
+use allmend_format::FileId;
+use bytes::Bytes;
+
+use super::{Field, Record, Tables};
+use crate::protocol::abi::{Attr, NodeId};
+
+pub(super) const WORDS: usize = 48;
+
+// What a lookup of a known file touches is in the first cache line.
+const ID: usize = 0;
+const LOOKUPS: usize = 1;
+const MODE: usize = 2;
+const OWNER: usize = 3;
+const SIZE: usize = 4;
+/// Zero if it has no pages. Otherwise a time at which they were true, as the file's `ctime` tells it.
+const PAGES: usize = 5;
+const FILE: usize = 6;
+const PARENT: usize = 8;
+const NAME: usize = 9;
+
+#[derive(Clone, Copy)]
+pub struct InodeRecord(Record);
+
+fn pair(high: u32, low: u32) -> u64 {
+    u64::from(high) << 32 | u64::from(low)
+}
+
+fn stamp_of(attr: &Attr) -> u64 {
+    (attr.ctime as u64).wrapping_mul(1_000_000_000).wrapping_add(attr.ctime_ns.into()).max(1)
+}
+
+impl Tables {
+    pub(crate) fn add_inode(&self, id: NodeId, file: FileId, told: &Attr) -> InodeRecord {
+        self.header.set(Field::LastInode, id.0.max(self.header.get(Field::LastInode)));
+        let [first, second]: [u64; 2] = zerocopy::transmute!(file);
+        let (mode, owner) = (pair(told.rdev, told.mode), pair(told.uid, told.gid));
+        InodeRecord(self.inodes.add(&[id.0, 1, mode, owner, told.size, 0, first, second, 0, 0]))
+    }
+
+    pub(crate) fn remove_inode(&self, record: InodeRecord) {
+        self.inodes.remove(record.0);
+    }
+
+    pub(crate) fn inode_records(&self) -> impl Iterator<Item = InodeRecord> + use<> {
+        self.inodes.records().map(InodeRecord)
+    }
+}
+
+impl InodeRecord {
+    pub fn id(self) -> NodeId {
+        NodeId(self.0.get(ID))
+    }
+
+    pub fn file(self) -> FileId {
+        zerocopy::transmute!([self.0.get(FILE), self.0.get(FILE + 1)])
+    }
+
+    pub fn lookups(self) -> u64 {
+        self.0.get(LOOKUPS)
+    }
+
+    pub fn set_lookups(self, lookups: u64) {
+        self.0.set(LOOKUPS, lookups);
+    }
+
+    /// As much of what the kernel was last told as a reply needs that only repeats it.
+    pub fn told(self) -> Attr {
+        let (mode, owner) = (self.0.get(MODE), self.0.get(OWNER));
+        Attr {
+            ino: self.file().block().0,
+            size: self.0.get(SIZE),
+            mode: mode as u32,
+            rdev: (mode >> 32) as u32,
+            nlink: 1,
+            uid: (owner >> 32) as u32,
+            gid: owner as u32,
+            ..Attr::default()
+        }
+    }
+
+    pub fn set_told(self, told: &Attr) {
+        self.0.set(MODE, pair(told.rdev, told.mode));
+        self.0.set(OWNER, pair(told.uid, told.gid));
+        self.0.set(SIZE, told.size);
+    }
+
+    /// The directory in which it last had a name, and that name if it has it still.
+    pub fn place(self) -> (Option<NodeId>, Option<Bytes>) {
+        let name = Bytes::from_iter(self.0.bytes(NAME));
+        (Some(NodeId(self.0.get(PARENT))).filter(|it| it.0 != 0), Some(name).filter(|it| !it.is_empty()))
+    }
+
+    pub fn set_name(self, parent: NodeId, name: &[u8]) {
+        self.clear_name();
+        self.0.set(PARENT, parent.0);
+        self.0.set_bytes(NAME, name.get(..name.len().min(8 * (WORDS - NAME - 1))).unwrap_or_default());
+    }
+
+    pub fn clear_name(self) {
+        self.0.set(NAME, 0);
+    }
+
+    pub fn may_have_pages(self) -> bool {
+        self.0.get(PAGES) != 0
+    }
+
+    /// Notes that it has pages, which are true of the file since it had these attributes.
+    pub fn set_pages(self, since: Option<&Attr>) {
+        self.0.set(PAGES, since.map_or(0, stamp_of));
+    }
+
+    /// Whether a file that has these attributes now is as it was when the pages were last true.
+    pub fn pages_match(self, present: &Attr) -> bool {
+        self.0.get(PAGES) == stamp_of(present)
+    }
+}

@@ -1,0 +1,191 @@
+//! What a node knows of its kernel, kept in memory that outlives its process. See `calls/succession`.
+//!
+//! The process may be killed between any two stores, and its successor reads the memory only after that. So order is all
+//! that matters: a record's first word is written last, and is zero while the record is vacant. Nothing is freed by a
+//! drop, since a process that is ending must leave everything in place.
+//!
+//! **The layout is shared between releases.** A new one may use words that older ones leave zero. Any other change takes
+//! a new [`LAYOUT`], and no upgrade crosses that.
+
+pub(crate) mod inodes;
+mod notes;
+
+use std::cell::RefCell;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
+
+pub use self::notes::Note;
+use crate::kernel::OPEN_MAX;
+
+const LAYOUT: u64 = u64::from_be_bytes(*b"allmend1");
+
+const HEADER_WORDS: usize = 512;
+
+/// Where the header has the count of each table's records that have ever been used.
+const COUNTS: usize = 32;
+
+/// The words in a record and the records in a table, in the order of the fields of [`Tables`].
+const SHAPES: [(usize, usize); 5] =
+    [(inodes::WORDS, 1 << 24), (8, OPEN_MAX), (1, OPEN_MAX), (2, OPEN_MAX), (notes::WORDS, 1 << 20)];
+
+/// A word of the header.
+#[derive(Clone, Copy)]
+pub enum Field {
+    /// Which layout the rest has.
+    Layout,
+    /// Set once a table has been full, after which nobody can take over.
+    IsIncomplete,
+    /// Set by a node that has handed over with nothing left to lose, and cleared before its successor answers.
+    IsOrderly,
+    /// The highest node id that the kernel has been given.
+    LastInode,
+    /// The same for handles.
+    LastHandle,
+    /// The highest number of a request that was accepted, on a kernel that cannot send requests again.
+    LastRequest,
+    /// The last process that has read from the connection.
+    Reader,
+    /// The last process that has served it. Its watchdog is in charge.
+    Server,
+    /// That process again, once it has ended and its watchdog has filled in the next field.
+    Ended,
+    /// Until when another node may act on a call that was under way.
+    CallersKeptUntil,
+    /// Set if the watchdog has dropped every page of the open files before another node could change one.
+    PagesWentInTime,
+}
+
+/// The header, which any thread or forked process may use.
+#[derive(Clone, Copy)]
+pub struct Header(&'static [AtomicU64]);
+
+impl Header {
+    /// Reads a word.
+    pub fn get(self, field: Field) -> u64 {
+        self.0[field as usize].load(Acquire)
+    }
+
+    /// Writes one.
+    pub fn set(self, field: Field, value: u64) {
+        self.0[field as usize].store(value, Release);
+    }
+}
+
+/// One process's way into the memory.
+pub struct Tables {
+    /// The words that stand alone.
+    pub header: Header,
+    pub(crate) inodes: Table,
+    pub(crate) handles: Table,
+    /// The requests whose changes have begun.
+    pub(crate) begun: Table,
+    /// Who would lose something if the node ended now.
+    pub(crate) risks: Table,
+    chunks: Table,
+    notes: RefCell<notes::Index>,
+}
+
+pub(crate) struct Table {
+    header: Header,
+    used: &'static AtomicU64,
+    words: &'static [AtomicU64],
+    width: usize,
+    vacant: RefCell<Vec<Record>>,
+}
+
+#[derive(Clone, Copy)]
+pub(crate) struct Record(&'static [AtomicU64]);
+
+impl Tables {
+    /// How much memory they take if all are full. Only what is used needs to exist.
+    pub const WORDS: usize = {
+        let (mut words, mut index) = (HEADER_WORDS, 0);
+        while index < SHAPES.len() {
+            words += SHAPES[index].0 * SHAPES[index].1;
+            index += 1;
+        }
+        words
+    };
+
+    /// The header of `memory`, which may be new. `None` if it has another release's layout.
+    pub fn header_of(memory: &'static [AtomicU64]) -> Option<Header> {
+        let header = Header(memory.get(..HEADER_WORDS)?);
+        if header.get(Field::Layout) == 0 {
+            header.set(Field::Layout, LAYOUT);
+        }
+        (header.get(Field::Layout) == LAYOUT && memory.len() == Self::WORDS).then_some(header)
+    }
+
+    /// The tables in `memory`, which no other process may change from now on. `None` as for [`Tables::header_of`].
+    pub fn open(memory: &'static [AtomicU64]) -> Option<Self> {
+        let header = Self::header_of(memory)?;
+        let mut rest = &memory[HEADER_WORDS..];
+        let [inodes, handles, begun, risks, chunks] = std::array::from_fn(|index| {
+            let (width, records) = SHAPES[index];
+            let words = rest.split_off(..width * records).expect("the length was checked");
+            let table =
+                Table { header, used: &memory[COUNTS + index], words, width, vacant: RefCell::default() };
+            table.vacant.replace(table.used_records().filter(|record| record.get(0) == 0).collect());
+            table
+        });
+        let notes = notes::Index::read(&chunks).into();
+        Some(Self { header, inodes, handles, begun, risks, chunks, notes })
+    }
+}
+
+impl Table {
+    /// Adds a record that begins with `words`, of which the first is not zero. The rest of it is undefined.
+    pub fn add(&self, words: &[u64]) -> Record {
+        let record = self.vacant.borrow_mut().pop().unwrap_or_else(|| self.grow());
+        words.iter().enumerate().rev().for_each(|(index, word)| record.set(index, *word));
+        record
+    }
+
+    fn grow(&self) -> Record {
+        let used = self.used.load(Acquire) as usize;
+        let Some(words) = self.words.get(used * self.width..(used + 1) * self.width) else {
+            self.header.set(Field::IsIncomplete, 1);
+            return Record(Vec::from_iter((0..self.width).map(|_| AtomicU64::new(0))).leak());
+        };
+        self.used.store(used as u64 + 1, Release);
+        Record(words)
+    }
+
+    pub fn remove(&self, record: Record) {
+        record.set(0, 0);
+        self.vacant.borrow_mut().push(record);
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = Record> + use<> {
+        self.used_records().filter(|record| record.get(0) != 0)
+    }
+
+    fn used_records(&self) -> impl Iterator<Item = Record> + use<> {
+        self.words.chunks(self.width).take(self.used.load(Acquire) as usize).map(Record)
+    }
+}
+
+impl Record {
+    pub fn get(self, word: usize) -> u64 {
+        self.0[word].load(Acquire)
+    }
+
+    pub fn set(self, word: usize, value: u64) {
+        self.0[word].store(value, Release);
+    }
+
+    /// Stores `bytes` after the word `at`, and their count in it. Meanwhile there seem to be none.
+    fn set_bytes(self, at: usize, bytes: &[u8]) {
+        self.set(at, 0);
+        for (index, part) in bytes.chunks(8).enumerate() {
+            let mut word = [0; 8];
+            word[..part.len()].copy_from_slice(part);
+            self.set(at + 1 + index, u64::from_ne_bytes(word));
+        }
+        self.set(at, bytes.len() as u64);
+    }
+
+    fn bytes(self, at: usize) -> impl Iterator<Item = u8> {
+        self.0[at + 1..].iter().flat_map(|word| word.load(Acquire).to_ne_bytes()).take(self.get(at) as usize)
+    }
+}

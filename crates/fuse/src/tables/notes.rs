@@ -1,0 +1,96 @@
+//! Bytes of any length in the tables. A note that is being replaced reads as the old one or as the new.
+
+use std::collections::BTreeMap;
+
+use super::{Record, Table, Tables};
+
+pub(super) const WORDS: usize = 512;
+
+/// The words of a chunk: the serial number of its note, the note's name, its place in the note, how many chunks that
+/// has, and its bytes.
+const SERIAL: usize = 0;
+const NAME: usize = 1;
+const PLACE: usize = 2;
+const COUNT: usize = 3;
+const BYTES: usize = 4;
+
+const CHUNK_BYTES: usize = 8 * (WORDS - BYTES - 1);
+
+/// What a note is about.
+#[derive(Clone, Copy)]
+pub enum Note {
+    /// The jobs that are barred.
+    Barred,
+    /// The advisory locks that other nodes hold in trust.
+    Bequest,
+    /// A request with this number, which the kernel cannot send again.
+    Request(u64),
+}
+
+impl Note {
+    const FIRST_REQUEST: u64 = 16;
+
+    fn name(self) -> u64 {
+        match self {
+            Self::Barred => 1,
+            Self::Bequest => 2,
+            Self::Request(unique) => Self::FIRST_REQUEST + unique,
+        }
+    }
+}
+
+/// The chunks of each note, in order.
+#[derive(Default)]
+pub(super) struct Index {
+    notes: BTreeMap<u64, Vec<Record>>,
+    last_serial: u64,
+}
+
+impl Index {
+    pub fn read(table: &Table) -> Self {
+        let (mut versions, mut index) = (BTreeMap::<u64, Vec<Record>>::new(), Self::default());
+        table.records().for_each(|chunk| versions.entry(chunk.get(SERIAL)).or_default().push(chunk));
+        for (serial, mut chunks) in versions {
+            index.last_serial = serial;
+            chunks.sort_by_key(|chunk| chunk.get(PLACE));
+            let is_whole = chunks.len() as u64 == chunks[0].get(COUNT);
+            let unwanted =
+                if is_whole { index.notes.insert(chunks[0].get(NAME), chunks) } else { Some(chunks) };
+            unwanted.into_iter().flatten().for_each(|chunk| table.remove(chunk));
+        }
+        index
+    }
+}
+
+impl Tables {
+    /// Replaces a note. Without `bytes` there is none.
+    pub fn write_note(&self, note: Note, bytes: &[u8]) {
+        let index = &mut *self.notes.borrow_mut();
+        index.last_serial += 1;
+        let write = |(place, part)| {
+            let chunk = self.chunks.add(&[]);
+            chunk.set_bytes(BYTES, part);
+            chunk.set(NAME, note.name());
+            chunk.set(PLACE, place as u64);
+            chunk.set(COUNT, bytes.len().div_ceil(CHUNK_BYTES) as u64);
+            chunk.set(SERIAL, index.last_serial);
+            chunk
+        };
+        let old = match Vec::from_iter(bytes.chunks(CHUNK_BYTES).enumerate().map(write)) {
+            chunks if chunks.is_empty() => index.notes.remove(&note.name()),
+            chunks => index.notes.insert(note.name(), chunks),
+        };
+        old.into_iter().flatten().for_each(|chunk| self.chunks.remove(chunk));
+    }
+
+    /// The bytes of a note, or none.
+    pub fn note(&self, note: Note) -> Vec<u8> {
+        let index = self.notes.borrow();
+        index.notes.get(&note.name()).into_iter().flatten().flat_map(|chunk| chunk.bytes(BYTES)).collect()
+    }
+
+    /// The numbers of the requests that have notes, oldest first.
+    pub fn noted_requests(&self) -> Vec<u64> {
+        self.notes.borrow().notes.keys().filter_map(|name| name.checked_sub(Note::FIRST_REQUEST)).collect()
+    }
+}

@@ -1,0 +1,164 @@
+//! A successor before it has joined the cluster, which may take for as long as a cable is cut.
+//!
+//! It takes the kernel's requests and holds them, in order. It answers only those that must not wait: write-backs, which
+//! keep the watchdog from dropping pages; the last unmount; the calls of killed programs; and its predecessor's own calls,
+//! which keep that process from ending.
+
+use std::cell::RefCell;
+use std::io;
+use std::os::fd::AsFd;
+use std::path::Path;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep, sleep_until, spawn};
+use allmend_fs::FileId;
+use allmend_fuse::protocol::abi::Opcode;
+use allmend_fuse::protocol::request::Request;
+use allmend_fuse::tables::{Field, Note, Tables};
+use allmend_fuse::{Features, Kernel, Reply, handshake};
+use bytes::Bytes;
+use rustix::io::Errno;
+
+use super::link::{Link, kernel_resends};
+use super::{memory, processes};
+use crate::Options;
+use crate::callers::procfs::{self, Procfs};
+use crate::device::Device;
+use crate::mountpoint::Mountpoint;
+use crate::threads;
+use crate::watchdog::gate::Gate;
+use crate::watchdog::messages::Messenger;
+
+/// How long the predecessor's watchdog has to say that it is in charge.
+const WATCHDOG_MAX: Duration = Duration::from_secs(30);
+
+const POLL: Duration = Duration::from_millis(1);
+
+/// After how long a held call's sender is watched.
+const WATCHED_AFTER: Duration = Duration::from_secs(1);
+
+/// Before Linux 6.9, a request that was read and has no copy is failed by its number. It is this near to the last copy's.
+const NUMBERS_NEAR: u64 = 1 << 15;
+
+/// A mount that has lost its node.
+pub struct Heir {
+    pub(crate) device: Rc<Device>,
+    pub(crate) mountpoint: Mountpoint,
+    pub(crate) gate: Option<Gate>,
+    pub(crate) features: Features,
+    pub(crate) first_request: Vec<u8>,
+    pub(crate) root: FileId,
+    pub(crate) tables: Rc<Tables>,
+    predecessor: u32,
+    kernel_resends: bool,
+    /// `None` where one has been answered.
+    held: Rc<RefCell<Vec<Option<Bytes>>>>,
+}
+
+impl Heir {
+    /// Takes the mount that `link` has brought, once its last node can do nothing more.
+    pub async fn take(link: &Link, options: &Options) -> io::Result<Self> {
+        let (mounted, header) = (link.mounted.as_ref().ok_or(io::ErrorKind::NotFound)?, link.header);
+        let (predecessor, began) = (header.get(Field::Reader) as u32, now());
+        while header.get(Field::Ended) != header.get(Field::Server) || !processes::has_ended(predecessor) {
+            if began.elapsed() > WATCHDOG_MAX {
+                return Err(io::Error::other(
+                    "the last node's watchdog has not kept the kernel from old data",
+                ));
+            }
+            sleep(POLL).await;
+        }
+        header.set(Field::Reader, std::process::id().into());
+        threads::reserve()?;
+        let mountpoint = Mountpoint::inherit(&mounted.attachment, options);
+        let mut descriptors = link.descriptors.take();
+        let file = descriptors.next().ok_or(io::ErrorKind::NotFound)?;
+        let device = Rc::new(Device::new(file, Procfs::open_again(), &mountpoint)?);
+        let heir = Self {
+            // The kernel has had its answer, and takes no notice of this one.
+            features: handshake(&*device, &mounted.first_request, options.oldest_kernel)?,
+            device,
+            mountpoint,
+            gate: descriptors.next().map(|group| Gate(group.into())),
+            first_request: mounted.first_request.clone(),
+            root: zerocopy::transmute!(mounted.root),
+            tables: Tables::open(link.memory).ok_or_else(memory::other_layout)?.into(),
+            predecessor,
+            kernel_resends: kernel_resends(&mounted.first_request, options),
+            held: Rc::default(),
+        };
+        heir.take_requests_back();
+        Ok(heir)
+    }
+
+    /// Gets hold of the requests that earlier nodes had read.
+    fn take_requests_back(&self) {
+        let kernel = Messenger(self.device.as_fd());
+        if self.kernel_resends {
+            kernel.resend_requests();
+            return;
+        }
+        let (noted, last) = (self.tables.noted_requests(), self.tables.header.get(Field::LastRequest));
+        for unique in last.saturating_sub(NUMBERS_NEAR)..last + NUMBERS_NEAR {
+            if noted.binary_search(&unique).is_err() {
+                kernel.refuse_read_requests(unique..unique + 1);
+            }
+        }
+        let copy = |unique| Some(self.tables.note(Note::Request(unique)).into());
+        self.held.borrow_mut().extend(noted.into_iter().map(copy));
+    }
+
+    /// Holds the requests that come. It returns if the file system is unmounted, and may be cancelled.
+    pub async fn hold_requests(&self) {
+        // What this process read could not be had again if it ended.
+        while !self.kernel_resends && !self.device.is_cut_off() {
+            sleep(WATCHED_AFTER / 10).await;
+        }
+        while let Ok(Some(request)) = self.device.receive().await {
+            self.hold(request);
+        }
+    }
+
+    /// Every request that an earlier node had read, and those that have come since.
+    pub(crate) fn held_requests(&self) -> Vec<Bytes> {
+        while let Some(request) = self.kernel_resends.then(|| self.device.try_receive()).flatten() {
+            self.hold(request);
+        }
+        self.held.take().into_iter().flatten().collect()
+    }
+
+    fn hold(&self, bytes: Bytes) {
+        let request = Request::from_bytes(bytes.clone()).expect("the kernel sends whole requests");
+        let (unique, thread) = (request.header.unique, request.header.thread);
+        let is_awaited = match request.opcode() {
+            Some(Opcode::Destroy) => return self.device.reply(unique, Ok(Reply::Empty)),
+            Some(Opcode::Forget | Opcode::BatchForget | Opcode::Interrupt) => false,
+            _ if request.is_write_back() || self.is_of_predecessor(thread) => {
+                return self.device.reply(unique, Err(Errno::IO));
+            }
+            _ => thread != 0,
+        };
+        let index = self.held.borrow().len();
+        self.held.borrow_mut().push(Some(bytes));
+        if is_awaited {
+            let kept_until = Instant::from_nanos(self.tables.header.get(Field::CallersKeptUntil));
+            let (held, device) = (Rc::downgrade(&self.held), self.device.clone());
+            spawn(async move {
+                sleep_until(kept_until.max(now() + WATCHED_AFTER)).await;
+                while held.strong_count() > 0 {
+                    if allmend_env::timeout(WATCHED_AFTER, procfs::killed(thread, false)).await.is_ok() {
+                        held.upgrade()?.borrow_mut().get_mut(index)?.take()?;
+                        device.reply(unique, Err(Errno::INTR));
+                        break;
+                    }
+                }
+                Some(())
+            });
+        }
+    }
+
+    fn is_of_predecessor(&self, thread: u32) -> bool {
+        thread != 0 && Path::new(&format!("/proc/{}/task/{thread}", self.predecessor)).exists()
+    }
+}

@@ -1,0 +1,184 @@
+//! A node's side of its supervisor.
+
+use std::cell::RefCell;
+use std::io;
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::rc::Rc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use allmend_format::VolumeId;
+use allmend_fuse::protocol::abi::{InHeader, InitIn};
+use allmend_fuse::tables::{Field, Header, Tables};
+use allmend_fuse::{Adapter, Precautions};
+use zerocopy::FromBytes;
+
+use super::channel::{Channel, Message, Mounted};
+use super::jobs::Barred;
+use super::memory;
+use crate::Options;
+use crate::mountpoint::Mountpoint;
+use crate::watchdog::Relief;
+
+/// It is set for a process whose standard input leads to its supervisor.
+pub const SUPERVISED: &str = "ALLMEND_SUPERVISED";
+
+/// The version of FUSE in Linux 6.9.
+const MINOR_RESENDING: u32 = 40;
+
+/// How a node ends, as its exit code tells its supervisor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// The mount has been unmounted.
+    Left = 0,
+    /// It cannot go on.
+    Failed = 1,
+    /// The node has broken down, and another may do better.
+    Broken = 70,
+    /// It has been fenced or has handed over, and another is to take its place.
+    Replaced = 75,
+}
+
+/// How hard a node tries to leave its jobs nothing to lose.
+#[derive(Clone, Copy, Debug)]
+pub struct Care {
+    /// See [`Precautions::confirm_within`].
+    pub confirm_within: Duration,
+    /// See [`Precautions::confirms_names`].
+    pub confirms_names: bool,
+}
+
+/// The way to the supervisor, and what it has given this node.
+pub struct Link {
+    channel: Channel,
+    care: Care,
+    pub(super) memory: &'static [AtomicU64],
+    pub(super) header: Header,
+    line: OwnedFd,
+    /// What an earlier node has mounted.
+    pub(super) mounted: Option<Mounted>,
+    /// Its device, and then its gate if it has one.
+    pub(super) descriptors: RefCell<std::vec::IntoIter<OwnedFd>>,
+    is_upgrade: bool,
+}
+
+impl Link {
+    /// Whether a supervisor has started this process.
+    pub fn is_expected() -> bool {
+        std::env::var_os(SUPERVISED).is_some()
+    }
+
+    /// Hears from the supervisor what this node is to do.
+    pub async fn open(care: Care) -> io::Result<Self> {
+        _ = rustix::thread::set_name(c"allmend-node");
+        let channel = Channel::new(io::stdin().as_fd().try_clone_to_owned()?)?;
+        let unheard = || io::Error::other(format!("{SUPERVISED} is set, but no supervisor speaks; unset it"));
+        let Some((Message::Start { mounted, is_upgrade }, descriptors)) = channel.receive().await else {
+            return Err(unheard());
+        };
+        let mut descriptors = descriptors.into_iter();
+        let (file, line) = descriptors.next().zip(descriptors.next()).ok_or_else(unheard)?;
+        let memory = memory::map(&file)?;
+        let header = Tables::header_of(memory).ok_or_else(memory::other_layout)?;
+        Ok(Self { channel, care, memory, header, line, mounted, descriptors: descriptors.into(), is_upgrade })
+    }
+
+    /// The volume that an earlier node has mounted, if this one is a successor.
+    pub fn volume(&self) -> Option<VolumeId> {
+        self.mounted.as_ref().map(|mounted| VolumeId(mounted.volume))
+    }
+
+    /// Whether its predecessor is still serving, and goes on if this node fails.
+    pub fn is_upgrade(&self) -> bool {
+        self.is_upgrade
+    }
+
+    /// Has the predecessor hand over, and returns when that has ended. It fails if these `options` do not fit the mount.
+    pub async fn await_turn(&self, options: &Options) -> io::Result<()> {
+        if let Some(mounted) = self.mounted.as_ref().filter(|it| it.options != options.fixed()) {
+            return Err(io::Error::other(format!(
+                "the running mount has [{}] and this one [{}]; those options change only with an unmount",
+                mounted.options.join(" "),
+                options.fixed().join(" ")
+            )));
+        }
+        self.channel.send(&Message::Fit, &[]);
+        match self.channel.receive().await {
+            Some((Message::Go, _)) => Ok(()),
+            _ => Err(io::Error::other("the upgrade has been called off")),
+        }
+    }
+
+    /// Ends this process at once, and leaves the tables as they are.
+    pub fn exit(&self, how: Exit) -> ! {
+        self.channel.send(&Message::Exiting(how as u8), &[]);
+        std::process::exit(how as i32)
+    }
+
+    pub(crate) fn relief(&self) -> Relief<'_> {
+        Relief { header: self.header, line: self.line.as_fd() }
+    }
+
+    /// Has `adapter` keep the `tables`, or new ones, for the connection that began with `first_request`.
+    pub(crate) fn keep_tables(
+        &self,
+        adapter: &Adapter,
+        tables: Option<Rc<Tables>>,
+        first_request: &[u8],
+        options: &Options,
+    ) -> io::Result<()> {
+        let tables =
+            tables.or_else(|| Tables::open(self.memory).map(Rc::new)).ok_or_else(memory::other_layout)?;
+        let Care { confirm_within, confirms_names } = self.care;
+        let kernel_resends = kernel_resends(first_request, options);
+        let jobs = Box::new(Barred::from_tables(tables.clone())?);
+        adapter.keep_tables(tables, jobs, Precautions { confirm_within, confirms_names, kernel_resends });
+        Ok(())
+    }
+
+    /// Gives the supervisor the mount that this node has made: its `device`, and then any gate.
+    pub(crate) fn has_mounted(
+        &self,
+        adapter: &Adapter,
+        mountpoint: &Mountpoint,
+        first_request: &[u8],
+        options: &Options,
+        descriptors: &[BorrowedFd<'_>],
+    ) -> io::Result<()> {
+        let mounted = Mounted {
+            attachment: mountpoint.attachment(),
+            first_request: allmend_fuse::as_agreed(first_request, options.oldest_kernel)?,
+            volume: adapter.fs().cluster().superblock().volume.0,
+            root: zerocopy::transmute!(options.root.unwrap_or(adapter.fs().root())),
+            options: options.fixed(),
+        };
+        self.header.set(Field::Reader, std::process::id().into());
+        self.channel.send(&Message::Mounted(mounted), descriptors);
+        Ok(())
+    }
+
+    /// Lets programs in. From now on this node's watchdog is in charge, and its predecessor's ends.
+    pub(crate) fn begin_serving(&self, adapter: &Adapter) {
+        // In this order, or a crash between the two would pair the evidence of one node with the pages of the next.
+        self.header.set(Field::Server, std::process::id().into());
+        adapter.begin_serving();
+        self.channel.send(&Message::Serving, &[]);
+    }
+
+    /// Returns when the supervisor asks for a hand-over. It may be cancelled.
+    pub(crate) async fn asked_to_hand_over(&self) {
+        while !matches!(self.channel.receive().await, Some((Message::HandOver, _))) {
+            // The supervisor has ended, and this process is about to be killed.
+            std::future::pending().await
+        }
+    }
+
+    pub(crate) fn refuse(&self, reason: String) {
+        self.channel.send(&Message::Refused(reason), &[]);
+    }
+}
+
+pub(super) fn kernel_resends(first_request: &[u8], options: &Options) -> bool {
+    let offer = first_request.get(size_of::<InHeader>()..).and_then(|it| InitIn::read_from_prefix(it).ok());
+    !options.oldest_kernel && offer.is_some_and(|(offer, _)| offer.minor >= MINOR_RESENDING)
+}

@@ -1,0 +1,78 @@
+//! The family of a process, from those files of `/proc` that wait for nothing. `stat` can wait for an `execve`, which in
+//! turn may be waiting for this mount.
+
+use std::path::Path;
+
+use crate::callers::procfs::{field, numbers, read};
+
+/// The kernel's own threads are children of this one.
+const KTHREADD: u32 = 2;
+
+#[derive(Clone, Debug, Default)]
+pub struct Process {
+    pub id: u32,
+    pub parent: u32,
+    pub group: u32,
+    pub user: u32,
+    /// False for a thread of the kernel, and for one that is exiting.
+    pub has_memory: bool,
+    pub is_kernels: bool,
+}
+
+impl Process {
+    /// The process to which `thread` belongs, unless that has gone.
+    pub fn of(thread: u32) -> Option<Self> {
+        let status = read(thread, "status")?;
+        let first = |name| numbers(&status, name)?.first().copied();
+        let (parent, has_memory) = (first("PPid:")?, field(&status, "VmSize:").is_some());
+        let is_kernels = first("Kthread:").map_or(parent == KTHREADD && !has_memory, |is| is != 0);
+        Some(Self {
+            id: first("Tgid:")?,
+            parent,
+            group: first("NSpgid:")?,
+            user: first("Uid:")?,
+            has_memory,
+            is_kernels,
+        })
+    }
+
+    pub fn all() -> Vec<Self> {
+        numbers_in("/proc").filter_map(Self::of).collect()
+    }
+}
+
+pub fn control_groups(process: u32) -> Option<Vec<u8>> {
+    read(process, "cgroup")
+}
+
+/// Whether `process` can do nothing more. Some of its threads may be left, asleep in the kernel until it answers them.
+pub fn has_ended(process: u32) -> bool {
+    let state = |thread| field(&read(thread, "status")?, "State:")?.trim().chars().next();
+    matches!(state(process), None | Some('Z' | 'X'))
+        && numbers_in(format!("/proc/{process}/task")).all(|thread| state(thread) != Some('R'))
+}
+
+/// The numbers of the files, on any file system, that `process` has open for reading and writing.
+pub fn open_to_store(process: u32) -> Vec<u64> {
+    let number = |descriptor| {
+        let info = read(process, &format!("fdinfo/{descriptor}"))?;
+        let flags = i32::from_str_radix(field(&info, "flags:")?.trim(), 8).ok()?;
+        field(&info, "ino:").filter(|_| flags & libc::O_ACCMODE == libc::O_RDWR)?.trim().parse().ok()
+    };
+    numbers_in(format!("/proc/{process}/fdinfo")).filter_map(number).collect()
+}
+
+/// The same for those that it has mapped shared. This can wait for a call that the process has under way.
+pub fn mapped_shared(process: u32) -> Vec<u64> {
+    let number = |line: &str| {
+        let mut words = line.split_ascii_whitespace();
+        words.nth(1).filter(|rights| rights.ends_with('s'))?;
+        words.nth(2)?.parse().ok()
+    };
+    String::from_utf8_lossy(&read(process, "maps").unwrap_or_default()).lines().filter_map(number).collect()
+}
+
+fn numbers_in(dir: impl AsRef<Path>) -> impl Iterator<Item = u32> {
+    let entries = std::fs::read_dir(dir).into_iter().flatten();
+    entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+}
