@@ -114,6 +114,9 @@ impl Fs {
                 }
                 _ => self.exclusive_access(file).await?,
             };
+            if change.only_from_size.is_some_and(|size| size != self.attr(&locked).size) {
+                return Err(Error::Displaced);
+            }
             let change = change.as_allowed(&locked.permissions(self).await?, caller)?;
             if change.size.is_some() && !change.is_through_handle && locked.is_program() {
                 Box::pin(self.expect_not_running(&locked)).await?;

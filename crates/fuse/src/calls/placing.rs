@@ -15,7 +15,7 @@ use super::handles::OpenFile;
 use super::{Adapter, errno};
 use crate::cache::inodes::Inode;
 use crate::cache::pieces::{Append, Ended};
-use crate::kernel::{Place, Write};
+use crate::kernel::{Place, Write, WriteCall};
 use crate::protocol::abi::TRANSFER_BYTES_MAX;
 
 /// A `WRITE`, with what it has come through and from whom.
@@ -29,8 +29,9 @@ struct Writing<'a> {
 /// What a request is to its call.
 #[derive(Clone, Copy)]
 enum Part<'a> {
-    /// So many bytes follow it, in other requests that are to be kept together with it. Mostly none do.
-    First(u64),
+    Only,
+    /// More of this call follows, in other requests that are to be kept together with it.
+    First(&'a WriteCall),
     Later(&'a Rc<Append>),
 }
 
@@ -47,7 +48,7 @@ impl Adapter {
     ) -> Result<bool, Errno> {
         let (writing, kernel, offset) =
             (Writing { inode, open, write, sender }, &self.cache.kernel, write.offset);
-        if let Some(append) = inode.file.pages().pieces.continued_by(inode.id, write)
+        if let Some(append) = inode.file.pages().pieces.continued_by(inode.id, write).await
             && Box::pin(self.put_later_piece(&writing, &append)).await?
         {
             return Ok(true);
@@ -75,7 +76,11 @@ impl Adapter {
             () => WriteAt::Offset(offset),
         };
         while !self
-            .write_at(&writing, at, Part::First(call.as_ref().map_or(0, |it| it.bytes_to_come)))
+            .write_at(
+                &writing,
+                at,
+                call.as_ref().filter(|it| it.bytes_to_come > 0).map_or(Part::Only, Part::First),
+            )
             .await?
         {
             if call.as_ref().is_none_or(|it| it.place == Place::Unknown) {
@@ -94,7 +99,8 @@ impl Adapter {
     /// another call, and has yet to be written.
     async fn put_later_piece(&self, writing: &Writing<'_>, append: &Rc<Append>) -> Result<bool, Errno> {
         let outcome = self.write_at(writing, WriteAt::EndAt(append.end()), Part::Later(append)).await;
-        if outcome != Ok(true) {
+        // The pieces of a caller that has been killed have yet to be taken back.
+        if !matches!(outcome, Ok(true) | Err(Errno::INTR)) {
             writing.inode.file.pages().pieces.finish(append);
         }
         if outcome == Ok(false) && append.has_ended(&*self.cache.kernel).await != Ended::Yes {
@@ -115,7 +121,7 @@ impl Adapter {
                 Some(start..start + length)
             }
         };
-        if matches!(part, Part::First(1..)) {
+        if matches!(part, Part::First(_)) {
             Box::pin(file.admit_pieces()).await;
         }
         let changing = loop {
@@ -134,8 +140,11 @@ impl Adapter {
         }
         if let Ok((start, growth)) = &outcome {
             match (part, at) {
-                (Part::First(0), _) | (_, WriteAt::Offset(_)) => {}
-                (Part::First(bytes_to_come), _) => pieces.begin(inode.id, write, *start, bytes_to_come),
+                (Part::Only, _) | (_, WriteAt::Offset(_)) => {}
+                (Part::First(call), _) => {
+                    let take_back = call.is_at_hand.then(|| self.way_back(file));
+                    pieces.begin(inode.id, write, *start, call.bytes_to_come, take_back);
+                }
                 (Part::Later(append), _) => pieces.advance(append, write),
             }
             open.is_shared.update(|was| was || !growth.is_empty());
