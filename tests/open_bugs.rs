@@ -43,15 +43,6 @@ fn a_read_that_the_gate_holds_up_keeps_its_write_lease() {
 }
 
 #[test]
-fn a_file_that_is_being_written_does_not_start_once_another_node_has_made_it_executable() {
-    known_bug("running-program-is-guarded-on-one-node", "it has started", || {
-        let farm = Farm::new(2);
-        let script = "exec 3>1/new; cat /bin/true >&3; chmod +x 0/new; env 0/new 2>&1 || true";
-        assert_ne!(farm.shell(script), "", "it has started");
-    });
-}
-
-#[test]
 fn a_write_waits_for_a_paused_reader_no_longer_than_a_chmod_does() {
     known_race("a-write-waits-for-a-silent-reader", "the write took", || {
         let farm = Farm::new(2);

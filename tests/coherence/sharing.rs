@@ -254,6 +254,17 @@ fn a_program_does_not_start_while_another_node_has_it_open_for_writing() {
 }
 
 #[test]
+fn a_file_that_is_being_written_does_not_start_once_another_node_has_made_it_executable() {
+    let farm = Farm::new(3);
+    let script =
+        "starts() { for node in 0 2; do env $node/$1 2>&1 | grep -c 'Text file busy' || true; done; }
+        exec 3>1/new; cat /bin/true >&3; chmod +x 0/new; starts new; exec 3>&-; starts new
+        chmod -x 0/new; exec 3>>1/new; setfacl -m u::rwx 0/new; starts new; exec 3>&-; starts new";
+    assert_eq!(farm.shell(&format!("export LC_ALL=C; {script}")).replace('\n', ""), "11001100");
+    farm.finish();
+}
+
+#[test]
 fn a_running_program_is_kept_from_writers_on_every_node_until_it_ends() {
     let farm = Farm::new(2);
     // In other processes, since a child of this one could keep a copy of a descriptor.

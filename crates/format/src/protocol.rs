@@ -35,6 +35,9 @@ impl Protocols {
     /// The first version in which a node says whether it has a program open for writing.
     pub const WRITERS: u16 = 7;
 
+    /// The first version in which a node hears that a file which it has open becomes a program.
+    pub const NEW_PROGRAMS: u16 = 10;
+
     /// The first version in which a node keeps a place in line for another's wait for an advisory lock.
     pub const LINES: u16 = 5;
 

@@ -130,7 +130,8 @@ impl Fs {
                 .is_some_and(|bits| locked.fields().mode.get() & !bits & libc::S_ISVTX != 0);
             // A later write-back would stamp its own time over the one set here.
             self.write_back(&locked).await?;
-            if change.permissions.is_some() {
+            if let Some(permissions) = change.permissions {
+                Box::pin(self.have_writers_register(&locked, permissions)).await?;
                 locked.acl.take();
             }
             if let Some(size) = change.size {

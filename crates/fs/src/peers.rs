@@ -73,6 +73,9 @@ pub const RUNS: Channel = Channel(59);
 /// Have you this program open for writing?
 pub const WRITES: Channel = Channel(60);
 
+/// This file becomes a program. Register, if you have it open for writing.
+pub const NEW_PROGRAM: Channel = Channel(160);
+
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 

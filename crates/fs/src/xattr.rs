@@ -190,6 +190,7 @@ impl Fs {
             locked.lacks_capabilities.set(false);
             locked.acl.take();
             change(&mut edit, &old).await?;
+            Box::pin(self.have_writers_register(&locked, edit.fields().mode.get())).await?;
             edit.fields().changed = now();
             self.commit([edit]).await.map(drop)
         })

@@ -6,13 +6,15 @@
 //! Any number of nodes start a program at once, so they must neither take that lock nor ask each other. But a writer has
 //! had it, and before it goes, the writer's node pins the file's [`Lock::Presence`]. A starter asks only the nodes that
 //! have that pin. If there is no writer, none can come while the starter keeps its lock.
+//!
+//! Only the writers of programs register. So whoever gives a file its first execute bit has those that it has do so first.
 
 use std::time::Duration;
 
 use allmend_env::{now, sleep};
 use allmend_format::{FileId, Protocols};
 use allmend_locks::Mode;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 
 use crate::inode::{Exclusive, Inode, Shared};
 use crate::{Error, FileKind, Fs, Lock, Presence, Result, peers};
@@ -65,6 +67,24 @@ impl Fs {
         if file.lacks_writers.get() { Ok(()) } else { Err(Error::Running) }
     }
 
+    /// Must come before `file` gets these `permissions`. Those that are asked need no lock of it for their answer.
+    pub(crate) async fn have_writers_register(&self, file: &Exclusive, permissions: u32) -> Result<()> {
+        if permissions & 0o111 == 0 || file.kind() != FileKind::Regular || file.is_program() {
+            return Ok(());
+        }
+        file.lacks_writers.set(false);
+        let nodes = self.openers_from(file, Protocols::NEW_PROGRAMS).await?;
+        let tell = |node| {
+            let answer = self.ask_since::<()>(Protocols::NEW_PROGRAMS, node, peers::NEW_PROGRAM, &file.id);
+            self.unless_unrecoverable(node, answer)
+        };
+        tokio::select! {
+            biased;
+            answers = try_join_all(nodes.into_iter().map(tell)) => answers.map(drop),
+            stopped = self.cluster.stopped() => Err(stopped.into()),
+        }
+    }
+
     /// Must come before the exclusive lock of a `program` goes.
     pub(crate) async fn register_if_writing(&self, program: FileId) {
         let is_due = || {
@@ -97,6 +117,7 @@ impl Fs {
             fs.open_file(file).inspect(|open| drop(open.writing.take()));
             false
         });
+        self.serve(peers::NEW_PROGRAM, async |fs, _, file: FileId| fs.register_if_writing(file).await);
         self.serve(peers::RUNS, async |fs, _, file: FileId| {
             let Some(kernel) = fs.kernel_cache().filter(|kernel| kernel.is_running(file)) else {
                 return false;
