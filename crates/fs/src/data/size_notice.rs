@@ -172,7 +172,7 @@ impl Fs {
         });
         // The lock cannot go before mapped pages are written, which the kernel does only once the truncate has returned.
         if !self.kernel_cache().is_some_and(|kernel| kernel.is_mapped(file)) {
-            _ = self.await_telling(file, timeout(if std::env::var("TRIAL").is_ok_and(|it| it == "lower") { SHRINKING_PATIENCE * 3600 } else { SHRINKING_PATIENCE }, tell).map(|_| Ok(()))).await;
+            _ = self.await_telling(file, timeout(SHRINKING_PATIENCE, tell).map(|_| Ok(()))).await;
         }
     }
 

@@ -116,7 +116,7 @@ impl Awaited {
         }
         let due = match planted(Bug::OvertakenReply) {
             true => Some(now()),
-            false => (thread == 0).then(|| now() + if crate::trial("unseen") { Duration::from_secs(3600) } else { WAIT_FOR_UNSEEN }),
+            false => (thread == 0).then(|| now() + WAIT_FOR_UNSEEN),
         };
         let (rounds, has_left, arrival, posted) = Default::default();
         let receipt = Rc::new(Receipt { thread, due: due.into(), rounds, has_left, arrival, posted });

@@ -137,7 +137,7 @@ impl StoredRights {
     fn present_lull(&self) -> RefMut<'_, Box<Lull>> {
         RefMut::map(self.lull.borrow_mut(), |lull| {
             lull.take_if(|lull| lull.has_passed());
-            lull.get_or_insert_with(|| Box::new(Lull { end: now() + if crate::trial("lull") { WAIT_MAX * 3600 } else { WAIT_MAX }, ..Lull::default() }))
+            lull.get_or_insert_with(|| Box::new(Lull { end: now() + WAIT_MAX, ..Lull::default() }))
         })
     }
 

@@ -13,18 +13,6 @@ use super::receipts::WAIT_MAX;
 impl Cache {
     /// Must come before a call of `thread` makes a mapped `file` at least `size` bytes long.
     pub async fn clear_strays(&self, file: &File, size: u64, thread: u32) {
-        if crate::trial("zeros") {
-            for inode in file.inodes() {
-                let end = inode.size.at_least();
-                let tail = end..end.next_multiple_of(self.kernel.page_bytes()).min(size);
-                if end < size && inode.filled.touches(&tail) {
-                    inode.size.may_rise_to(tail.end);
-                    let zeros = crate::protocol::notification::Notification::StoreZeros(inode.id, tail);
-                    _ = timeout(WAIT_MAX, self.kernel.notify(zeros)).await;
-                }
-            }
-            return;
-        }
         // Kernels that write back copies clear nothing.
         for inode in file.inodes().iter().filter(|_| self.features.drops_after_write_back) {
             // A page that is not full is filled only once the kernel has the exact size.

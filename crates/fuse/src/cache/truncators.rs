@@ -394,7 +394,7 @@ impl Cache {
             // Some kernels raise the size first, and drop other pages after an append than it has written.
             if truncator.is_writer() && began.elapsed() >= WAIT_MAX && !matches!(sight, Sight::Running { .. })
             {
-                truncator.is_passed.set(!crate::trial("writer"));
+                truncator.is_passed.set(true);
             }
             let is_behind_a_call = async || {
                 let may_wait_for_page = timeout(WAIT_MAX, self.kernel.may_wait_for_page(receipt.thread()));

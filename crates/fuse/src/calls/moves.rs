@@ -243,7 +243,7 @@ impl Adapter {
     pub(crate) async fn hear_of_move(self: Rc<Self>, place: Place) -> bool {
         self.moves.note(&place);
         let strays = self.strays(place.dir, Some(&place));
-        let is_crossed = || self.moves.announcing.get() > 0 && !crate::trial("move");
+        let is_crossed = || self.moves.announcing.get() > 0;
         let follow = |inode| self.follow(inode, Cause::Moved(Some(place.clone())));
         let arrivals = join_all(strays.iter().map(follow));
         let mut following = pin!(async {

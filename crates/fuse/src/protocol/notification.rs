@@ -21,8 +21,6 @@ pub enum Notification {
     /// No notification is meant for this. But `fuse_notify_store` raises the size before it copies a last byte,
     /// and if that byte cannot be read from our memory, nothing else changes.
     RaiseSize(NodeId, u64),
-    /// Stores zeros there.
-    StoreZeros(NodeId, Range<u64>),
     /// Drops those of the inodes that are not in use. Kernels before 6.18 refuse this.
     Prune(Vec<NodeId>),
 }
@@ -45,11 +43,6 @@ impl Notification {
             Self::RaiseSize(inode, size) => {
                 let body = StoreOut { node: inode.0, offset: size - 1, size: 1, ..Default::default() };
                 (abi::NOTIFY_STORE, body.as_bytes().to_vec())
-            }
-            Self::StoreZeros(inode, bytes) => {
-                let size = (bytes.end - bytes.start) as u32;
-                let body = StoreOut { node: inode.0, offset: bytes.start, size, ..Default::default() };
-                (abi::NOTIFY_STORE, [body.as_bytes(), &vec![0; size as usize]].concat())
             }
             Self::Prune(inodes) => {
                 let head = PruneOut { count: inodes.len() as u32, ..Default::default() };
