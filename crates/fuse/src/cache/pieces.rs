@@ -13,7 +13,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{sleep, timeout};
+use allmend_env::{Instant, now, sleep, timeout};
 use futures::future::LocalBoxFuture;
 use tokio::sync::{Mutex, Notify};
 
@@ -45,6 +45,7 @@ pub struct Append {
     pub start: u64,
     length: u64,
     written: Cell<u64>,
+    last_written: Cell<Instant>,
     is_awaited: Cell<bool>,
     /// Whether a program may have read its pieces, or counts on them.
     is_seen: Cell<bool>,
@@ -61,9 +62,10 @@ impl Append {
         self.first.thread
     }
 
-    /// Whether no program has read its pieces, here or on another node.
+    /// Whether no program has read its pieces, here or on another node. A caller that outlives them for long may have
+    /// been given their count after all.
     pub fn is_unseen(&self) -> bool {
-        self.is_awaited.get() && !self.is_seen.get()
+        self.is_awaited.get() && !self.is_seen.get() && self.last_written.get().elapsed() < PIECES_MAX
     }
 
     /// Must come before whatever would show its pieces, or bury them.
@@ -135,6 +137,7 @@ impl Pieces {
             start,
             length: written + bytes_to_come,
             written: written.into(),
+            last_written: now().into(),
             is_awaited: true.into(),
             is_seen: false.into(),
             take_back: take_back.into(),
@@ -156,6 +159,7 @@ impl Pieces {
     /// Notes that `piece` has been written.
     pub fn advance(&self, append: &Rc<Append>, piece: &Write) {
         append.written.update(|bytes| bytes + piece.data.len() as u64);
+        append.last_written.set(now());
         if append.written.get() == append.length {
             self.finish(append);
         }

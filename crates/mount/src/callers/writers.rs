@@ -52,10 +52,10 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     WriteCall { place: place_by(write, flags), bytes_to_come, is_at_hand }
 }
 
-/// Whether `maps` shows all of `segments` to be private and readable, and of no file, which could end before them.
+/// Whether `maps` shows all of `segments` to be private and readable. A program's constants are of a file, so that may be.
 fn lie_in_own_memory(segments: &[Range<u64>], maps: &str) -> bool {
     let own = |line: &str| {
-        let [addresses, rights, _, _, "0", ..] = Vec::from_iter(line.split_ascii_whitespace())[..] else {
+        let [addresses, rights, ..] = Vec::from_iter(line.split_ascii_whitespace())[..] else {
             return None;
         };
         let (start, end) = addresses.split_once('-')?;
