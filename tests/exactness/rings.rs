@@ -345,6 +345,21 @@ fn reads_across_the_end_of_a_file_get_its_bytes_once() {
     farm.finish();
 }
 
+/// The same kernel sends the rest of a short write to the offset where that began.
+#[test]
+fn a_write_that_finds_the_volume_full_half_way_overwrites_none_of_its_own_bytes() {
+    const LEN: usize = 2 << 20;
+    let farm = Farm::with(1, Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::default() });
+    let (path, bytes) = (farm.path(0, "target"), contents(1, LEN));
+    fs::write(&path, vec![0; LEN * 3 / 4]).unwrap();
+    farm.shell("for size in 1M 4k; do dd if=/dev/zero of=0/$size bs=$size || true; done");
+    let file = File::options().write(true).custom_flags(libc::O_DIRECT).open(&path).unwrap();
+    let count = usize::try_from(Ring::new(0).run(transfer(WRITE, &file, bytes.as_ptr(), LEN))).unwrap();
+    assert!(count < LEN && fs::read(&path).unwrap()[..count] == bytes[..count], "{count} bytes are wrong");
+    drop(file);
+    farm.finish();
+}
+
 /// Every try of this read finds that pages have gone, though they are none of its buffer's.
 #[test]
 fn a_read_into_ordinary_memory_succeeds_however_often_a_mapping_loses_its_pages() {

@@ -8,6 +8,8 @@
 //! another (`io_arm_poll_handler`). So a `POLL` tells us that a thread's last read is unfinished, and its next try
 //! is answered from where that one ended. Other reads can come between the two. A look at the caller tells those apart,
 //! and is made only while a read is unfinished (`journal/bugs/a-ring-read-on-from-its-start.md`).
+//!
+//! A short write with `O_DIRECT` is continued in the same way, over its own first bytes. It is ended short instead.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -24,6 +26,7 @@ use crate::protocol::request::Request;
 /// What a ring asks before a read, and when it will try that read again. Every other poll asks for `POLLHUP` too.
 const BEFORE_A_TRY: u32 = libc::POLLIN as u32;
 const BEFORE_ANOTHER: u32 = (libc::POLLIN | libc::POLLRDNORM | libc::POLLPRI | libc::POLLERR) as u32;
+const BEFORE_ANOTHER_WRITE: u32 = (libc::POLLOUT | libc::POLLWRNORM | libc::POLLPRI | libc::POLLERR) as u32;
 /// `DEFAULT_POLLMASK`.
 const READY: u32 = (libc::POLLIN | libc::POLLRDNORM | libc::POLLOUT | libc::POLLWRNORM) as u32;
 
@@ -47,6 +50,9 @@ struct Reader {
     unfinished: VecDeque<Progress>,
     /// Whether it has begun another try, which has sent no `READ` so far. None comes if that begins at the file's end.
     is_silent: bool,
+    /// Whether its last request was a write with `O_DIRECT`.
+    has_written: bool,
+    unfinished_writes: u32,
 }
 
 /// How far a read has come.
@@ -112,8 +118,21 @@ impl Adapter {
             rereads.with(thread, |reader| reader.begin_try(is_another));
         } else if events == BEFORE_ANOTHER {
             rereads.with(thread, Reader::expect_another_try);
+        } else if events == BEFORE_ANOTHER_WRITE {
+            rereads.with(thread, |it| it.unfinished_writes += u32::from(std::mem::take(&mut it.has_written)));
         }
         Ok(Reply::small([READY, 0]))
+    }
+
+    /// Must come before each write with `O_DIRECT`. The ring returns the count of its first try in place of the error.
+    pub(super) async fn refuse_rewrite(&self, rereads: &Rereads, thread: u32) -> Result<(), Errno> {
+        let is_rewrite = rereads.with(thread, |it| it.unfinished_writes > 0)
+            && self.cache.kernel.is_in_queued_try(thread).await;
+        rereads.with(thread, |it| {
+            it.has_written = !is_rewrite;
+            it.unfinished_writes -= u32::from(is_rewrite);
+        });
+        if is_rewrite { Err(Errno::INTR) } else { Ok(()) }
     }
 
     async fn is_in_another_try(&self, rereads: &Rereads, thread: u32) -> bool {

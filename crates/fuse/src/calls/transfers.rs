@@ -194,6 +194,9 @@ impl Adapter {
         inode.locked_anew();
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
+        if self.cache.features.rereads_from_start && has(libc::O_DIRECT) {
+            Box::pin(self.refuse_rewrite(&open.rereads, thread)).await?;
+        }
         let write = Write {
             thread,
             ino: file.id.block().0,
