@@ -66,7 +66,7 @@ pub struct Truncator {
     /// Whether the node has failed to reach the inode, and so cannot wait for its lock.
     is_out_of_reach: Cell<bool>,
     is_overtaken: Cell<bool>,
-    /// Whether it is a writer for whom fills have stopped waiting. It may still raise the size when it wakes.
+    /// Whether it is a writer that has slept for long. Fills stop waiting for it if the node cannot reach the inode.
     is_passed: Cell<bool>,
     /// When the last look began that found it asleep.
     seen_asleep: Cell<Option<Instant>>,
@@ -109,12 +109,8 @@ impl Truncator {
             Clears::From(size) if file.is_mapped() => index(*size) < data.len(),
             Clears::From(size) => data[index(*size)..].iter().any(|byte| *byte != 0),
             Clears::Hole(hole) => data[index(hole.start)..index(hole.end)].iter().any(|byte| *byte != 0),
-            // A read-ahead can fail without harm, so it need not pass a writer that is known to be in its call.
-            Clears::Written(_)
-                if self.is_passed.get() && (locked_since.is_some() || !self.is_sure_to_tell()) =>
-            {
-                false
-            }
+            // One that cannot be followed may have left its call unseen, and be waiting for this very fill.
+            Clears::Written(_) if self.is_passed.get() && !self.is_sure_to_tell() => false,
             Clears::Written(written) => {
                 // If it waits for this very page, it drops that before it raises the size.
                 let is_dropped = locked_since.is_some_and(|since| self.seen_asleep.get() > Some(since))
@@ -391,7 +387,6 @@ impl Cache {
                 }
                 truncator.overtake("no page is known on which it could sleep");
             }
-            // Some kernels raise the size first, and drop other pages after an append than it has written.
             if truncator.is_writer() && began.elapsed() >= WAIT_MAX && !matches!(sight, Sight::Running { .. })
             {
                 truncator.is_passed.set(true);

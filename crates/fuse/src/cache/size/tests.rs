@@ -223,6 +223,20 @@ fn no_page_is_filled_past_the_end_while_a_writer_sleeps_before_it_raises_the_siz
     });
 }
 
+#[test]
+fn no_time_lets_a_fill_pass_a_writer_that_still_has_the_inodes_lock() {
+    play(async |kernel, cache, inode| {
+        kernel.is_unlocked.set(Some(false));
+        cache.written_by(inode, 8192..8200, 7).await;
+        let (_fill, arrived) = (cache.begin_fill(inode, 4096..8192, 1), now());
+        for _ in 0..60 {
+            assert!(cache.would_be_spoilt(inode, &(4096..8192), &[], arrived));
+            sleep(WAIT_MAX).await;
+        }
+        assert!(!cache.would_be_spoilt(inode, &(8192..12288), &[], arrived), "it may be asleep on this page");
+    });
+}
+
 /// Expects a doubt about the size, so long `after` a writer has woken that slept for seconds.
 fn expect_doubt(after: Duration) {
     play(async |kernel, cache, inode| {
