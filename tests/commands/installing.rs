@@ -219,6 +219,18 @@ fn with_a_user(farm: &Farm, script: &str) -> Outcome {
 }
 
 #[test]
+fn a_users_read_of_an_acl_ends_though_nobody_asks_for_the_mode_that_another_node_has_set() {
+    let script = r#"user ./allmend up --dir farm --size 1G >log 2>&1 &
+        until grep -qs Ctrl-C log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done
+        timeout -s KILL 30 python3 -c 'import errno, os
+os.setgid(65534); os.setuid(65534); os.mkdir("farm/mnt/0/dir")
+held = os.open("farm/mnt/1/dir", 0); os.chmod("farm/mnt/0/dir", 0o700)
+try: os.getxattr(held, "system.posix_acl_access")
+except OSError as error: print(errno.errorcode[error.errno])'"#;
+    assert!(with_a_user(&Farm::empty(Setup::default()), script).expect_success().ends_with("ENODATA\n"));
+}
+
+#[test]
 fn an_ordinary_user_can_write_to_the_volume_that_up_made() {
     let script = "user ./allmend up --dir farm --size 1G >log 2>&1 &
         until grep -q Ctrl-C log; do kill -0 $! || { cat log; exit 1; }; sleep 0.05; done

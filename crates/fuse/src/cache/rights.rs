@@ -317,6 +317,8 @@ impl Cache {
         if !is_behind() || is_open || !self.needs_name(inode).await || !is_behind() {
             return false;
         }
+        let stored = || state.is_stored().then(|| rights_in(&state.told()));
+        let stored_before = stored();
         state.rights.present_lull();
         while state.rights.is_lull() {
             // The lull passes with a receipt, which comes in late unless it is asked for.
@@ -324,7 +326,8 @@ impl Cache {
             sleep(LOOK_AFTER).await;
         }
         self.hear_backlog().await;
-        state.is_stored()
+        // The old ones stay stored for as long as nobody asks for the new.
+        stored().is_some() && stored() != stored_before
     }
 
     /// Must come just before a reply with an ACL, or with the word that there is none. The caller still gets it.
