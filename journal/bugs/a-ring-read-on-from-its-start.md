@@ -1,6 +1,6 @@
 # On Linux 6.18, io_uring read the same bytes again and again
 
-Fixed for reads at an offset. Open for reads and writes at the descriptor's position.
+Fixed for reads and writes at an offset. Open for reads and writes at the descriptor's position.
 
 ## How it showed
 
@@ -25,6 +25,8 @@ A server that agrees to `FUSE_ASYNC_DIO` never sees that, since its reads comple
 
 The next try is answered from where the last ended. It is answered one byte short, so that the kernel sends no second request in it. The caller's stack tells it from a new read at the same offset.
 All this is done only if the kernel's FUSE is of version 7.40 to 7.45, and it does no harm if such a kernel has been mended.
+
+A short *write* with `O_DIRECT` is continued in the same way, over its own first bytes. The same `POLL` announces that, and the node answers the second try with an error, for which the ring returns the first count.
 
 ## Cost
 

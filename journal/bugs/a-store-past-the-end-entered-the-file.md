@@ -37,6 +37,12 @@ It costs one call of the node's own, and only if the old end lies inside a page 
 - The node waits a second for its call, and then extends the file anyway. The call can be stuck behind a drop that waits for this very truncate, though that drop has then cleared the tail itself.
   To fail the extension would hurt every correct program, for the sake of one that stores past the end.
 
+## Storing zeros over the tail was tried
+
+For the older kernels, the node sent zeros for the tail by `FUSE_NOTIFY_STORE` before each extension, and waited for that. It is in "Try waiting without limit where five waits give up, and storing zeros over a stray store".
+With that in place of the write-back, all five tests of `exactness::strays` passed on 7.3. But 2 of 2,500 seeds of `--syscalls` under `stalls,hot` (3002677 and 3002849) then gave bytes that no order of calls explains, where none did without it.
+They were not traced. By reading, the notification raises the size before the file has grown, and nothing ties it to the lock, so it can land on bytes that have been written since. A correct program would pay for a faulty one, so it was undone.
+
 ## Test
 
 The three `…_takes_no_stray_store_into_the_file` in `exactness::strays` fail with `4eb8f01`. `neither_growth_nor_a_change_of_times_drops_a_mapped_page` there,

@@ -20,6 +20,7 @@ The simulator then found that the node does not always see it leave (seed 610367
 That sends no request, so it still seemed asleep in its write, and a second later the page was filled with zeros from past the end. Now each look at a writer is also a look at the size, if that has been measured behind it (`notice_late_raise`).
 
 A read-ahead no longer passes such a writer if the node can wait for the inode's lock (seed 2000654 under `stalls,hot,new`). It fails instead, and the kernel asks for single pages.
+Nor does a single page now, unless it is one that the writer may be asleep on (`no_time_lets_a_fill_pass_a_writer_that_still_has_the_inodes_lock`).
 
 ## What was tried
 

@@ -21,6 +21,20 @@ which fails the requests that have been read, and so unlocks their pages. A node
 On Linux 7.3 only the first remains, since a kill ends a drop's wait for dirty pages there (`fuse_launder_folio_killable`): a node that was killed in that wait ended.
 `fuse_dev_release` ends the connection only with the last clone, so only a process that survives can do that.
 
+## Doing without notifications was tried
+
+A toy server on 7.3 answered no `READ`, with 16 readers on one page. It was killed while one of these waited for that page, six times each:
+
+| What waited | It ended |
+|---|--:|
+| A notification that drops the page, through a clone | 6 |
+| An `mmap` that drops it, in a process without the device | 6 |
+| A notification that raises the size, through a clone | **0** |
+| A `stat` whose reply raises the size, in such a process | 6 |
+
+So the route that was proposed, a drop by `mmap`, mends nothing on this kernel: what hangs is the raise. A `stat` would do, but after it the kernel clears all past the new end (`truncate_pagecache`).
+Every growth that another node announces would then make a [truncator](a-sleeping-truncator-erased-a-store.md), and those can erase stores and fail reads. That is too much for a hang which loses nothing, and was not built.
+
 ## Test
 
 `a_node_that_is_killed_in_its_own_walk_along_with_its_watchdog_really_exits`, in `tests/coherence/moving.rs`.

@@ -1,6 +1,6 @@
 # A running program was kept from writers on its own node only
 
-Open for leases, and where execute bits change meanwhile.
+Open for leases, and where execute bits are cleared meanwhile.
 
 ## How it showed
 
@@ -20,19 +20,29 @@ A starter asks the table who has done so, and asks those. It remembers that ther
 
 ## What was tried
 
-Only files with an execute bit are guarded, or every shared log would pay for it. So a program whose bits are cleared while it runs can be written. And a writer is unknown from the time when another node sets them until its next write.
+Only files with an execute bit are guarded, or every shared log would pay for it. So a program whose bits are cleared while it runs can be written.
+
+A writer used to be unknown from the time when another node set them until its next write. Now a `chmod` or an ACL that gives a file its first execute bit has the nodes that have it open register first (protocol 10).
+So only that change waits for a silent node, and no shared log does.
 
 To register the writer of every file, in `handoff.rs`, was tried, and does refuse that start. But the registration comes before the buffer is written back, and may have to wait for a lock table on a silent third node.
 Any shared file could then be held up until that node is fenced, along with writes that are promised to be durable within a second. That follows from the code, and was not measured. The change was not kept.
 
 ## Why there is no fix for leases
 
-`fcntl(F_SETLEASE)` goes to `generic_setlease`, and sends no request.
+`fcntl(F_SETLEASE)` goes to `generic_setlease`, and sends no request. It could be *refused*, as CephFS does, if the node kept a descriptor of its own for each open file. A probe on 7.3, on tmpfs, since that code is common to all:
+
+| The extra descriptor | Read lease | Write lease | `execve` |
+|---|---|---|---|
+| for reading | granted | `EAGAIN` | works |
+| for writing | `EAGAIN` | `EAGAIN` | `ETXTBSY` |
+
+So to refuse read leases is to refuse every program that anybody on the node is reading. Either kind would also double the requests of each `open`, and keep the mount busy. Not built.
 
 ## Test
 
 `a_running_program_is_kept_from_writers_on_every_node_until_it_ends` and `a_program_does_not_start_while_another_node_has_it_open_for_writing`, in `tests/coherence/sharing.rs`.
-For the rest, `a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing` and the test after it, in `open_bugs.rs`.
+`a_file_that_is_being_written_does_not_start_once_another_node_has_made_it_executable` is there too. For the rest, `a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing`, in `open_bugs.rs`.
 
 ## Cost
 

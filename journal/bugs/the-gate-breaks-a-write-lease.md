@@ -18,6 +18,9 @@ None of these has been built.
 - `fanotify_init` takes no `O_PATH`, and a group that reports file handles gets no permission events.
 - To close a group lets its reads go on with no open. The node would have to make a new group after each lapse and pass it to the watchdog. It would still learn of each bind mount only by taking an event.
 
+A probe on tmpfs under 7.3 tried the last two. `O_PATH` and the access mode 3 both give `EINVAL`. To take the event gave `SIGIO` and `EPERM`. To close the group let the read go on within 8 ms, with its lease whole.
+So that route works for a lapse, and is still to be built. For a new bind mount it does not: only the event's descriptor says which mount to mark.
+
 ## Test
 
 `a_read_that_the_gate_holds_up_keeps_its_write_lease`, in `tests/open_bugs.rs`, is expected to fail.

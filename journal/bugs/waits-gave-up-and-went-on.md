@@ -72,10 +72,25 @@ Each is a known issue. None can fail, since its change has been made or no call 
 | Wait | Why not longer | Where |
 |---|---|---|
 | A second, for a smaller size for the sake of an append's offset | The node's `stat` needs the lock of the truncate that waits for it. No read or seek goes by that size unchecked. | [an old size](append-went-by-an-old-size.md) |
-| A second, for a sleeping writer before a single page is filled | The writer may be asleep on that page. | [a writer woke](a-writer-woke-and-raised-the-size-unseen.md) |
+| A second, for a sleeping writer before a page is filled, if the node cannot reach the inode | The writer may have left unseen, and be asleep on that page. | [a writer woke](a-writer-woke-and-raised-the-size-unseen.md) |
 | For other nodes to follow a move | Two renames that cross would wait for each other. | [names](../decisions/what-fuse-forces-on-names.md#waits-that-give-up) |
 | 0.2 s, for a caller outside the node's PID namespace | It gives no sign at all. | [a late thread](a-thread-that-runs-late-undoes-news.md) |
 | The lull of a second on a mount without file handles | The node cannot look at the inode. | [an old mode](a-users-mount-goes-by-an-old-mode.md) |
+
+### Each of the five was made to wait
+
+The code is in "Try waiting without limit where five waits give up, and storing zeros over a stray store".
+
+| Wait | Without its limit | Kept |
+|---|---|---|
+| A smaller size | 2 of 400 seeds under `stalls,hot` hung for good (3001003, 3001314), and none with it. | The limit |
+| A sleeping writer | 2,900 seeds never reached it. The unit test of a writer that has left and faults on the page hung, but only where the inode's lock cannot prove that it has left. | **No limit where it can.** The fill waits, and fails after 10 s. |
+| A crossing move | `nodes_that_move_each_others_directories_at_once_all_follow` had not ended after 40 s. It takes 2. | The limit |
+| A caller outside the PID namespace | One append by such a caller, and another node's append had not ended after 8 s. It takes 0.23. | The limit |
+| The lull | The expected failure passed. But a read of the ACL lasts as long as the lull, and so would never end unless somebody asks for the mode. | The limit |
+
+The scene for the last found that such a read **never ended even with the limit**, on `2f872a54` too. After each lull the node took the *old* mode's being stored for progress, and began another.
+That is fixed, and tested by `a_users_read_of_an_acl_ends_though_nobody_asks_for_the_mode_that_another_node_has_set`.
 
 ## Test
 

@@ -50,8 +50,8 @@ With `--syscalls`, seeds 108,000,000 to 108,129,999 ran on `0faaba7`, and 70,200
 | Seeds | What happens | What is known |
 |---|---|---|
 | 108015661, 108061225, 108163181 | A node's calls hang for good. | In each the disk has restarted, and then refuses that node's logins. The first two nodes had been fenced, and could not learn so. By reading, the fault `refuses_takeovers` gives a name to whoever logs in first after a restart, which can be the fencer. An array with a fixed access list would not. But peers know of the fence and could tell. |
-| 108006063, 108176707 | A mapping shows zeros where there were bytes, while a truncate to nothing is under way on the same mount. | Not traced. It should show the bytes or give `SIGBUS`. |
-| 108010839 | A `splice` gives `EIO`. | "The kernel has not taken its size": a wait that now fails where it went on. Not traced further. |
+| 108006063, 108176707 | A mapping shows zeros where there were bytes, while a truncate to nothing is under way on the same mount. | The model's fault: its write-back cleared pages that lay wholly past the new end, which `iomap_writeback_handle_eof` leaves alone. With that mended on `2f872a54`, both pass with the same trace. |
+| 108010839 | A `splice` gives `EIO`. | "The kernel has not taken its size": a wait that now fails where it went on. The node's `stat` had lowered the size to 0 and slept on the splice's page, a late writer raised the size, and a truncate to 4,096 overtook the `stat`. That is [a fill that waits for a truncate that waits for it](../bugs/fill-waits-for-a-truncate-that-waits-for-it.md), which FUSE forces. |
 | 108016483, 108055161, 108199547 | The checker's search runs out of time. | Undecided. |
 
 With `ALLMEND_SIM=stalls,hot,new`, seeds 3001501 and 3001744 failed shortly before `c84c7ab`: zeros beside a truncate, and a false `EPERM`.

@@ -45,6 +45,25 @@ A crash between two pieces can now leave the first without the rest.
 At first a node that *left* did so too, in 2 of 2 tries, since it refused every write from the signal on. It now takes the remaining pieces, and waits for them as a recall does. So can a kill of the caller, and that is not rare: of 40 jobs that were killed while they appended
 300 segments in a loop, 24 left the first 256 in the file. With writing ahead, none of 40 did. The scene `cut-appends` of `tests/promises` shows it.
 
+## Taking a killed append back
+
+The kernel withdraws the request of a killed caller unless the node has read it, so no answer can fetch the rest.
+
+| Option | Outcome |
+|---|---|
+| Finish it from a copy of the caller's memory | Not built. A look would supply bytes again. |
+| Gather the pieces, and write at the last | Not built, as above. A full volume would also fail a call whose first pieces had been counted. |
+| Take back only a piece whose request was interrupted | Not built. It needs no look, but misses every kill between two requests. |
+| **Cut the file back, if nobody can know of the pieces** | Chosen (`calls/taking_back.rs`). |
+
+The cut comes before the next write, close, sync or recall. It takes a caller that has died within 3 s of its last piece, and whose whole buffer was private and readable, so that nothing else could end its call.
+The lock must have stayed, and no reply may have given the file's bytes or size. The file system cuts only if the size is still the pieces' end. Otherwise they stay: a record that a reader has seen must not vanish.
+
+In `jobs_that_are_killed_while_they_append_many_segments_leave_whole_records`, 40 kills leave no part. The first version took only anonymous memory for safe, and left a part in 6 runs of 7, in the first round:
+Python keeps short strings in its program's data, which is a mapping of a file. A private mapping can end before the buffer does, so a short write from one could be taken back if its caller is then killed within 3 s, with nothing closed or read.
+
+It costs a reading of the caller's `maps` for each append of several pieces. After a kill, a node that is waiting to append can wait a second more, as for any truncate. A node's death can still leave a part.
+
 ## The kernel's setting
 
 The node reads the limit when it mounts, and asks for as many pages as it allows. With 2,304 it no longer looks at the caller of each append of 256 bytes or more.

@@ -43,7 +43,7 @@ A probe on a real mount under 7.3 stored at offset 6,000 of a file of 5,000 byte
 | it is waited for | 0 | 0 | 0 |
 
 So the node could send the last page before it extends a file that is mapped for writing. In a truncate it can only start that, since `fuse_set_nowrite` holds the request back until the reply.
-That proved to be enough, and [has been built](../bugs/a-store-past-the-end-entered-the-file.md#fix). Before 6.17 the proof stands.
+That proved to be enough, and [has been built](../bugs/a-store-past-the-end-entered-the-file.md#fix). Before 6.17 the proof stands, and [storing zeros](../bugs/a-store-past-the-end-entered-the-file.md#storing-zeros-over-the-tail-was-tried) gave wrong answers.
 
 6.12.124 clears the tail by itself in an extending truncate or `fallocate`, and in a cached write. That does not help here: our writes are direct, and the node raises the kernel's size before it replies, so the kernel sees no extension.
 
@@ -53,7 +53,7 @@ It is true that `generic_setlease` sends no request. But it goes by the inode's 
 In a probe, a local writer made `F_SETLEASE` say `EAGAIN`, and a local open for writing sent the lease's holder `SIGIO`. So a node could repeat every other node's open on its own mount.
 
 It cannot know which files have a lease, so every `open` would have to ask, and wait for, each node that has the file open. A library is open on all of them, and a silent node would stop every start of a renderer.
-Not built. The other half of that issue, a program that is started while it is open for writing, is [our choice](../bugs/running-program-is-guarded-on-one-node.md#what-was-tried) too.
+Not built, and [to refuse all leases](../bugs/running-program-is-guarded-on-one-node.md#why-there-is-no-fix-for-leases) breaks `execve`. The other half of that issue, a program that is started while it is open for writing, is fixed.
 
 NFS 3 and CephFS have `simple_nosetlease`. `nfs4_add_lease` grants a lease only under a delegation.
 
@@ -63,7 +63,7 @@ NFS 3 and CephFS have `simple_nosetlease`. `nfs4_add_lease` grants a lease only 
 that bypasses the cache calls `invalidate_inode_pages2` (`fuse_file_mmap`). A process without the device could make that call. The kill would then close the last descriptor, and free it.
 
 That drops whole files only, where the node often drops a range so as to spare pinned pages. It holds the process's `mmap_lock` while it sleeps, so each drop needs a process. And an ordinary user's node cannot open every inode.
-Not built, and not probed. `umount -f` ends the hang, and nothing is lost.
+[A probe](../bugs/killed-node-waited-for-its-own-reply.md#doing-without-notifications-was-tried) showed that it misses the notification that hangs. `umount -f` ends the hang, and nothing is lost.
 
 ## The proofs that hold in part
 
