@@ -37,7 +37,8 @@ A debug build on a quiet machine with 6.18, for 100 bytes by a ring, with an eig
 | Inside the file | 349 µs | 466 µs |
 | Across its end | 755 µs, and wrong | 1,582 µs |
 
-`poll` and `select` on a file now ask the node on those kernels. By reading, so does each of the 128 tries that a ring makes before it leaves a write without `O_DIRECT` to a worker. Plain reads and writes pay nothing.
+`poll` and `select` on a file now ask the node on those kernels. So does each of the 128 tries that a ring makes before it leaves a write without `O_DIRECT` to a worker: **such a write took 20 ms, where it had taken 1.1**
+(a debug build, beside other tests). No answer ends those tries sooner, and `ENOSYS` would end all polls for good. Plain reads and writes pay nothing.
 
 ## What is left
 
@@ -46,4 +47,4 @@ A debug build on a quiet machine with 6.18, for 100 bytes by a ring, with an eig
 
 ## Test
 
-`reads_across_the_end_of_a_file_get_its_bytes_once`, in `exactness::rings`, fails on 6.18 without the fix. With it, all of `exactness::rings` and `exactness::pins` passed there, and the two long reads 8 times of 8.
+`reads_across_the_end_of_a_file_get_its_bytes_once`, in `exactness::rings`, fails on 6.18 without the fix. So does `a_write_that_finds_the_volume_full_half_way_overwrites_none_of_its_own_bytes`. With it, all of `exactness::rings` and `exactness::pins` passed there, and the two long reads 8 times of 8.
