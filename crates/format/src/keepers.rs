@@ -20,6 +20,9 @@ pub struct KeeperRecord {
     pub attempt: u64,
     /// The keepers, all of which had the table before this was written.
     pub keepers: Vec<NodeId>,
+    /// Orders the epochs of one view. It is zero, as is the padding of a sector without it, unless the volume has
+    /// [`Feature::Racks`](crate::Feature::Racks).
+    pub detour: u32,
 }
 
 impl InSector for KeeperRecord {

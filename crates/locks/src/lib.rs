@@ -3,7 +3,7 @@
 //! Every node plays two parts. As a *holder* it caches the locks that it was granted until somebody
 //! asks for them back (`cache`). As a *keeper* it stores a share of the table of who holds what
 //! (`keeper`). Both are synchronous state machines that talk through `post`; `node` runs them, and
-//! `takeover` moves a partition of the table when the view changes.
+//! `takeover` moves a partition of the table when the view changes, or when it takes a detour (`route`).
 //!
 //! Everything rests on one invariant: **the current table of a partition lists at least what each
 //! member holds.** It may list more, which costs a question. `docs/locks.md` gives the argument.
@@ -22,6 +22,9 @@ mod message;
 mod node;
 mod placement;
 mod post;
+mod questions;
+mod roll_call;
+mod route;
 mod state;
 mod stats;
 mod takeover;

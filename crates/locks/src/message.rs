@@ -8,7 +8,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::key::{Key, Level, Mode};
-use crate::placement::{Keepers, Partition};
+use crate::placement::{Keepers, Partition, Placement};
 
 /// Numbers a node's requests, in rising order. A node accepts a grant only for a ticket still open.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -19,9 +19,28 @@ impl Ticket {
     pub(crate) const BIRTH: Self = Self(0);
 }
 
-/// Names one term of one set of keepers of a partition: the number of the view in which it began.
+/// Names one term of one set of keepers of a partition.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct Epoch(pub u64);
+#[serde(from = "u128", into = "u128")]
+pub(crate) struct Epoch {
+    /// The number of the view in which it began.
+    pub view: u64,
+    /// Zero if its keepers are that view's own (see `route`).
+    pub detour: u32,
+}
+
+/// Without a detour it travels as the bare number of its view, which is all that earlier releases know.
+impl From<Epoch> for u128 {
+    fn from(epoch: Epoch) -> Self {
+        Self::from(epoch.detour) << 64 | Self::from(epoch.view)
+    }
+}
+
+impl From<u128> for Epoch {
+    fn from(bits: u128) -> Self {
+        Self { view: bits as u64, detour: (bits >> 64) as u32 }
+    }
+}
 
 /// How badly a lock is wanted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -49,6 +68,8 @@ pub(crate) enum Message {
     Retire(Partition, Epoch),
     /// To the first keeper: the sender's releases may have gone astray.
     Recheck(Partition),
+    /// The sender knows of this detour.
+    Detour(Partition, Epoch),
 }
 
 /// What a holder, or a node that wants to be one, tells the first keeper.
@@ -151,6 +172,10 @@ pub(crate) enum Call {
     IsInUse(Key),
     /// Which lingering nodes may have had this key pinned? None lingers on a volume where a member could not answer.
     LingeringPins(Key),
+    /// Are you there?
+    Present,
+    /// Which epoch's copy have you in use?
+    InUse(Partition),
 }
 
 /// The answer to a [`Call`].
@@ -163,9 +188,25 @@ pub(crate) enum Reply {
     HasPin(bool),
     Tables(Vec<Bytes>),
     IsVoid(bool),
+    Present,
+    InUse(Epoch),
 }
 
 impl Message {
+    pub(crate) fn is_request(&self) -> bool {
+        matches!(self, Self::ToKeeper(_, ToKeeper::Request(_)))
+    }
+
+    /// The partition that it is about.
+    pub(crate) fn partition(&self, placement: &Placement) -> Partition {
+        match *self {
+            Self::ToKeeper(key, _) | Self::ToHolder(key, ..) | Self::Change(key, ..) => {
+                placement.partition_of(key)
+            }
+            Self::Outdated(it, _) | Self::Retire(it, _) | Self::Recheck(it) | Self::Detour(it, _) => it,
+        }
+    }
+
     /// The name under which it is counted.
     pub(crate) fn kind(&self) -> &'static str {
         match self {
@@ -183,6 +224,7 @@ impl Message {
             Self::Outdated(..) => "outdated",
             Self::Retire(..) => "retire",
             Self::Recheck(_) => "recheck",
+            Self::Detour(..) => "detour",
         }
     }
 }
@@ -196,6 +238,8 @@ impl Call {
             Self::Report(..) => "report",
             Self::IsVoid(_) => "is_void",
             Self::Census(..) => "census",
+            Self::Present => "roll_call",
+            Self::InUse(_) => "pins",
             Self::Pins(_) | Self::HasPin(_) | Self::IsInUse(_) | Self::LingeringPins(_) => "pins",
         }
     }

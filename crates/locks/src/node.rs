@@ -14,8 +14,9 @@ use tokio::sync::Notify;
 
 use crate::cache::Job;
 use crate::census::{self, Census};
-use crate::message::{self, Call, Reply};
-use crate::placement::Placement;
+use crate::message::{self, Call, Epoch, Reply};
+use crate::placement::{Keepers, Partition, Placement};
+use crate::roll_call::{self, RollCall};
 use crate::state::State;
 use crate::{Config, Holder, Wait, takeover, upkeep};
 
@@ -32,6 +33,7 @@ const CHORE_DELAY: Duration = Duration::from_secs(1);
 pub(crate) struct Node {
     pub cluster: Cluster,
     pub census: Census,
+    pub roll_call: RollCall,
     pub holder: Weak<dyn Holder>,
     state: RefCell<State>,
     /// Rung when there is something to send, downconvert or take over.
@@ -48,6 +50,10 @@ pub(crate) struct Node {
     pub voids: Bell,
     /// Rung after messages, views and downconverts.
     progress: Notify,
+    /// Rung while this node may be waiting for keepers.
+    pub waits: Bell,
+    /// Rung after views and detours.
+    rerouted: Notify,
 }
 
 /// Wakes one task, and costs next to nothing when it has been rung already.
@@ -58,7 +64,7 @@ pub(crate) struct Bell {
 }
 
 impl Bell {
-    fn ring_if(&self, need: impl FnOnce() -> bool) {
+    pub(crate) fn ring_if(&self, need: impl FnOnce() -> bool) {
         if !self.rung.get() && need() {
             self.rung.set(true);
             self.notify.notify_one();
@@ -91,6 +97,9 @@ impl Node {
             settled,
             voids,
             progress,
+            roll_call: RollCall::default(),
+            waits: Bell::default(),
+            rerouted: Notify::new(),
         });
         node.catch_up();
 
@@ -114,6 +123,7 @@ impl Node {
         node.run(node.clone().work());
         node.run(node.clone().tick());
         node.run(node.clone().tidy());
+        node.run(roll_call::run(node.clone()));
         node.run(census::collect(node.clone()));
         node.run(upkeep::downgrade_idle(node.clone()));
         node.run(upkeep::publish_watermarks(node.clone()));
@@ -125,7 +135,14 @@ impl Node {
     pub(crate) fn with<T>(&self, event: impl FnOnce(&mut State) -> T) -> T {
         let state = &mut *self.state.borrow_mut();
         let output = event(state);
+        while let Some(partition) = state.post.to_check.pop() {
+            state.avoid_slow_keepers(partition);
+        }
         let State { cache, keeper, post } = state;
+        if std::mem::take(&mut post.is_rerouted) {
+            self.rerouted.notify_waiters();
+        }
+        self.waits.ring_if(|| cache.is_busy());
         self.work.ring_if(|| post.has_urgent() || cache.has_jobs() || keeper.has_takeovers_to_begin());
         self.ticks.ring_if(|| post.needs_ticks() || cache.needs_ticks());
         self.chores.ring_if(|| keeper.has_chores());
@@ -165,6 +182,18 @@ impl Node {
         }
     }
 
+    /// Waits for a view or a detour that is later for `partition` than `epoch`.
+    pub(crate) async fn route_after(&self, partition: Partition, epoch: Epoch) {
+        while self.with_newest_view(|state| state.post.epoch(partition)) <= epoch {
+            self.rerouted.notified().await;
+        }
+    }
+
+    /// The keepers of `partition` as far as this node knows, and the epoch in which they would begin.
+    pub(crate) fn route(&self, partition: Partition) -> (Epoch, Keepers) {
+        self.with_newest_view(|state| (state.post.epoch(partition), state.post.keepers(partition).into()))
+    }
+
     /// Waits for something that only a message, a view or a downconvert can bring about.
     pub(crate) async fn until(&self, mut condition: impl FnMut(&mut State) -> bool) {
         while !self.with(&mut condition) {
@@ -201,7 +230,7 @@ impl Node {
     }
 
     /// Runs a task until it ends or the node stops.
-    fn run(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
+    pub(crate) fn run(self: &Rc<Self>, task: impl Future<Output = ()> + 'static) {
         let node = self.clone();
         spawn(async move { drop(node.unless_stopped(task).await) });
     }

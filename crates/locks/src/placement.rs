@@ -3,12 +3,15 @@
 //! Keys hash to partitions, and each partition ranks the slots by rendezvous hashing; its keepers are
 //! the three best that are active. So all nodes agree given the same view, and a change of view moves
 //! only the partitions of the nodes that came or went. The hashes are part of the protocol.
+//!
+//! Where nodes have named racks, the best node of each rack comes before the second best of any. A node that has
+//! named none is a rack by itself, so without racks this is the order that earlier releases use.
 
 use std::cmp::Reverse;
 
 use allmend_cluster::{Standing, View};
-use allmend_format::NodeId;
 use allmend_format::keepers::KEEPERS_MAX;
+use allmend_format::{NodeId, Rack};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
@@ -57,13 +60,18 @@ fn mix(number: u64) -> u64 {
 /// The keepers of a partition, in the order in which changes pass through them. The first decides.
 pub(crate) type Keepers = SmallVec<[NodeId; KEEPERS_MAX]>;
 
+/// How many nodes are ranked for each partition: its keepers, and two that can stand in for them (see `route`).
+pub(crate) const CANDIDATES_MAX: usize = KEEPERS_MAX + 2;
+
+type Candidates = SmallVec<[NodeId; CANDIDATES_MAX]>;
+
 /// A view, worked out for looking things up.
 pub(crate) struct Placement {
     pub view_number: u64,
     standings: FxHashMap<NodeId, Standing>,
     /// See [`View::lingering`].
     pub lingering: Vec<NodeId>,
-    keepers: Vec<Keepers>,
+    candidates: Vec<Candidates>,
 }
 
 impl Placement {
@@ -73,7 +81,7 @@ impl Placement {
             view_number: 0,
             standings: FxHashMap::default(),
             lingering: Vec::new(),
-            keepers: vec![Keepers::new(); partitions.into()],
+            candidates: vec![Candidates::new(); partitions.into()],
         }
     }
 
@@ -82,31 +90,42 @@ impl Placement {
         let standings: FxHashMap<_, _> =
             view.members.iter().map(|member| (member.node, member.standing)).collect();
         let is_active = |node: &NodeId| standings.get(node) == Some(&Standing::Active);
-        let active: Vec<_> = view.members.iter().map(|member| member.node).filter(is_active).collect();
-        let newcomers: Vec<_> = active.iter().copied().filter(|node| !self.is_active(*node)).collect();
-        let keepers = self.partitions().map(|partition| match self.keepers(partition) {
-            keepers if keepers.iter().all(is_active) => best(partition, keepers.iter().chain(&newcomers)),
-            _ => best(partition, &active),
+        let active = view.members.iter().filter(|member| member.standing == Standing::Active);
+        let active = Vec::from_iter(active.map(|member| (member.node, member.traits.rack())));
+        let racks = FxHashMap::from_iter(active.iter().copied());
+        let newcomers = Vec::from_iter(active.iter().copied().filter(|(node, _)| !self.is_active(*node)));
+        let candidates = self.partitions().map(|partition| match &self.candidates[partition.index()] {
+            known if !known.iter().all(is_active) => best(partition, active.iter().copied()),
+            known if newcomers.is_empty() => known.clone(),
+            known => {
+                best(partition, known.iter().map(|it| (*it, racks[it])).chain(newcomers.iter().copied()))
+            }
         });
         Self {
             view_number: view.number,
-            keepers: keepers.collect(),
+            candidates: candidates.collect(),
             standings,
             lingering: view.lingering.clone(),
         }
     }
 
     pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {
-        (0..self.keepers.len() as u16).map(Partition)
+        (0..self.candidates.len() as u16).map(Partition)
     }
 
     pub(crate) fn partition_of(&self, key: Key) -> Partition {
-        Partition::of(key, self.keepers.len())
+        Partition::of(key, self.candidates.len())
     }
 
     /// Empty while no member is active.
     pub(crate) fn keepers(&self, partition: Partition) -> &[NodeId] {
-        self.keepers.get(partition.index()).map_or(&[], |keepers| keepers)
+        let candidates = self.candidates(partition);
+        &candidates[..candidates.len().min(KEEPERS_MAX)]
+    }
+
+    /// The keepers, and then their stand-ins.
+    pub(crate) fn candidates(&self, partition: Partition) -> &[NodeId] {
+        self.candidates.get(partition.index()).map_or(&[], |candidates| candidates)
     }
 
     pub(crate) fn first_keeper(&self, partition: Partition) -> Option<NodeId> {
@@ -152,22 +171,31 @@ impl Placement {
     }
 }
 
-/// The `candidates` that rank highest for `partition`, in order.
-fn best<'a>(partition: Partition, candidates: impl IntoIterator<Item = &'a NodeId>) -> Keepers {
-    let mut best = SmallVec::<[_; KEEPERS_MAX + 1]>::new();
-    for rank in candidates.into_iter().map(|node| partition.rank(*node)) {
-        if best.get(KEEPERS_MAX - 1).is_none_or(|worst| rank < *worst) {
-            best.insert(best.partition_point(|other| *other < rank), rank);
-            best.truncate(KEEPERS_MAX);
+/// The `nodes` that come first for `partition`, in order. One that has dropped out of the list has five ahead of it
+/// for good, and so has any of its rack that ranks lower. So no more than the list need be remembered.
+fn best(partition: Partition, nodes: impl Iterator<Item = (NodeId, Option<Rack>)>) -> Candidates {
+    // Each with the number of those in its rack that rank higher.
+    let mut best = SmallVec::<[(usize, _, Option<Rack>); CANDIDATES_MAX + 1]>::new();
+    for (node, rack) in nodes {
+        let (rank, is_mate) = (partition.rank(node), |other: Option<Rack>| rack.is_some() && other == rack);
+        let ahead = || best.iter().filter(|(_, other, its)| is_mate(*its) && *other < rank).count();
+        let comes_after = |ahead, worst: &(usize, _, _)| (ahead, rank) > (worst.0, worst.1);
+        if best.get(CANDIDATES_MAX - 1).is_some_and(|it| comes_after(0, it) || comes_after(ahead(), it)) {
+            continue;
         }
+        let ahead = ahead();
+        best.iter_mut().filter(|(_, other, its)| is_mate(*its) && *other > rank).for_each(|it| it.0 += 1);
+        best.push((ahead, rank, rack));
+        best.sort_unstable_by_key(|(ahead, rank, _)| (*ahead, *rank));
+        best.truncate(CANDIDATES_MAX);
     }
-    best.into_iter().map(|(_, node)| node).collect()
+    best.into_iter().map(|(_, (_, node), _)| node).collect()
 }
 
 #[cfg(test)]
 mod tests {
     use allmend_cluster::Member;
-    use allmend_format::Slot;
+    use allmend_format::{Slot, Traits};
     use proptest::prelude::*;
 
     use super::*;
@@ -185,7 +213,34 @@ mod tests {
         #[test]
         fn the_keepers_do_not_depend_on_which_views_were_skipped(views: [[bool; 8]; 3]) {
             let stepwise = views.iter().fold(Placement::empty(32), |before, active| before.next(&view(*active)));
-            prop_assert_eq!(stepwise.keepers, Placement::empty(32).next(&view(views[2])).keepers);
+            prop_assert_eq!(stepwise.candidates, Placement::empty(32).next(&view(views[2])).candidates);
+        }
+
+        #[test]
+        fn the_best_of_each_rack_come_first_whichever_views_were_skipped(
+            views: [[bool; 16]; 3],
+            racks in proptest::array::uniform16(proptest::option::weighted(0.9, 0..4u8)),
+        ) {
+            let in_racks = |active: [bool; 16]| {
+                let mut view = view(active);
+                for (member, rack) in view.members.iter_mut().zip(racks) {
+                    member.traits = Traits::new(rack.map(|it| it.to_string()).as_deref(), false);
+                }
+                view
+            };
+            let placement = views.iter().fold(Placement::empty(32), |before, it| before.next(&in_racks(*it)));
+            let rack = |node: &NodeId| racks[usize::from(node.slot.0)];
+            for partition in placement.partitions() {
+                let active = Vec::from_iter(in_racks(views[2]).active());
+                let ahead = |node: &NodeId| {
+                    let mates = active.iter().filter(|other| rack(node).is_some() && rack(other) == rack(node));
+                    mates.filter(|other| partition.rank(**other) < partition.rank(*node)).count()
+                };
+                let mut expected = active.clone();
+                expected.sort_by_key(|node| (ahead(node), partition.rank(*node)));
+                expected.truncate(CANDIDATES_MAX);
+                prop_assert_eq!(placement.candidates(partition), expected);
+            }
         }
     }
 

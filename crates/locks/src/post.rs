@@ -12,8 +12,9 @@ use rustc_hash::FxHashMap;
 
 use crate::Stats;
 use crate::births::Watermarks;
-use crate::message::{self, Message};
+use crate::message::{self, Epoch, Message};
 use crate::placement::{Partition, Placement};
+use crate::route::Detours;
 
 /// How soon a message must go.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -22,12 +23,24 @@ pub(crate) enum Pace {
     Urgent,
 }
 
+struct Batch {
+    pace: Pace,
+    bytes: Vec<u8>,
+    /// The last detour that it tells of.
+    told: Option<(Partition, Epoch)>,
+}
+
 pub(crate) struct Post {
     pub me: NodeId,
     pub placement: Rc<Placement>,
+    pub detours: Detours,
+    /// Set when the view or a detour has changed.
+    pub is_rerouted: bool,
+    /// The partitions to which a request has gone while somebody was known to be slow.
+    pub to_check: Vec<Partition>,
     pub stats: Stats,
-    /// What is waiting to go to each peer, encoded.
-    batches: FxHashMap<NodeId, (Pace, Vec<u8>)>,
+    /// What is waiting to go to each peer.
+    batches: FxHashMap<NodeId, Batch>,
     /// The peers whose batches are urgent.
     urgent: Vec<NodeId>,
     /// The nodes that the cluster is to check on.
@@ -41,22 +54,71 @@ pub(crate) struct Post {
 impl Post {
     pub(crate) fn new(me: NodeId, placement: Rc<Placement>) -> Self {
         let (stats, batches, urgent, probes, watermarks, to_fetch) = Default::default();
-        Self { me, placement, stats, batches, urgent, probes, watermarks, to_fetch }
+        let (detours, is_rerouted, to_check) = Default::default();
+        Self {
+            me,
+            placement,
+            detours,
+            is_rerouted,
+            to_check,
+            stats,
+            batches,
+            urgent,
+            probes,
+            watermarks,
+            to_fetch,
+        }
+    }
+
+    /// The keepers of `partition` as far as this node knows: its detour's, or else the view's.
+    pub(crate) fn keepers(&self, partition: Partition) -> &[NodeId] {
+        self.detours.get(partition).map_or_else(|| self.placement.keepers(partition), |(_, keepers)| keepers)
+    }
+
+    pub(crate) fn first_keeper(&self, partition: Partition) -> Option<NodeId> {
+        self.keepers(partition).first().copied()
+    }
+
+    /// The epoch in which those keepers would begin.
+    pub(crate) fn epoch(&self, partition: Partition) -> Epoch {
+        let plain = Epoch { view: self.placement.view_number, detour: 0 };
+        self.detours.get(partition).map_or(plain, |(epoch, _)| *epoch)
     }
 
     pub(crate) fn send(&mut self, to: NodeId, pace: Pace, message: Message) {
+        if !self.detours.is_empty() {
+            self.tell_of_detour(to, pace, message.partition(&self.placement));
+        }
         self.stats.count_message(message.kind());
-        let (batch_pace, batch) =
-            self.batches.entry(to).or_insert_with(|| (Pace::Lazy, Vec::with_capacity(128)));
-        message::append(batch, &message);
-        if pace == Pace::Urgent && std::mem::replace(batch_pace, pace) == Pace::Lazy {
+        message::append(&mut self.batch(to, pace).bytes, &message);
+    }
+
+    /// Tells a node of the detour that `partition` takes, if it takes one.
+    pub(crate) fn tell_of_detour(&mut self, to: NodeId, pace: Pace, partition: Partition) {
+        let Some(&(epoch, _)) = self.detours.get(partition).filter(|_| to != self.me) else { return };
+        let (batch, message) = (self.batch(to, pace), Message::Detour(partition, epoch));
+        if batch.told.replace((partition, epoch)) != batch.told {
+            message::append(&mut batch.bytes, &message);
+            self.stats.count_message(message.kind());
+        }
+    }
+
+    /// The batch for a peer, which is to go at `pace` or sooner.
+    fn batch(&mut self, to: NodeId, pace: Pace) -> &mut Batch {
+        let new = || Batch { pace: Pace::Lazy, bytes: Vec::with_capacity(128), told: None };
+        let batch = self.batches.entry(to).or_insert_with(new);
+        if pace == Pace::Urgent && std::mem::replace(&mut batch.pace, pace) == Pace::Lazy {
             self.urgent.push(to);
         }
+        batch
     }
 
     /// Sends to the first keeper of `partition`, if it has one.
     pub(crate) fn send_to_keeper(&mut self, partition: Partition, pace: Pace, message: Message) {
-        if let Some(keeper) = self.placement.first_keeper(partition) {
+        if self.detours.is_anybody_slow() && message.is_request() {
+            self.to_check.push(partition);
+        }
+        if let Some(keeper) = self.first_keeper(partition) {
             self.send(keeper, pace, message);
         }
     }
@@ -92,7 +154,7 @@ impl Post {
 
     /// Makes every batch urgent.
     pub(crate) fn tick(&mut self) {
-        for (to, (pace, _)) in &mut self.batches {
+        for (to, Batch { pace, .. }) in &mut self.batches {
             if std::mem::replace(pace, Pace::Urgent) == Pace::Lazy {
                 self.urgent.push(*to);
             }
@@ -114,6 +176,6 @@ impl Post {
 
     pub(crate) fn take_urgent(&mut self) -> Vec<(NodeId, Bytes)> {
         self.stats.batches += self.urgent.len() as u64;
-        self.urgent.drain(..).filter_map(|to| Some((to, self.batches.remove(&to)?.1.into()))).collect()
+        self.urgent.drain(..).filter_map(|to| Some((to, self.batches.remove(&to)?.bytes.into()))).collect()
     }
 }

@@ -3,14 +3,15 @@
 use std::rc::Rc;
 
 use allmend_cluster::View;
+use allmend_env::reached;
 use allmend_format::NodeId;
 
 use crate::Config;
 use crate::cache::Cache;
 use crate::keeper::{Keeper, Plan};
-use crate::message::{self, Call, Message, Reply};
-use crate::placement::Placement;
-use crate::post::Post;
+use crate::message::{self, Call, Epoch, Message, Reply};
+use crate::placement::{Partition, Placement};
+use crate::post::{Pace, Post};
 
 pub(crate) struct State {
     pub cache: Cache,
@@ -33,18 +34,57 @@ impl State {
         let next = Rc::new(self.post.placement.next(view));
         let before = std::mem::replace(&mut self.post.placement, next);
         self.post.forget_watermarks();
+        self.post.is_rerouted = true;
+        let ended = self.post.detours.end(&self.post.placement);
         self.keeper.view_changed(&mut self.post, &before);
         self.cache.view_changed(&mut self.post, &before);
+        for (partition, first_keeper) in ended {
+            self.cache.recheck(&mut self.post, partition, Some(first_keeper));
+        }
+    }
+
+    /// Takes the detour that `epoch` names, if it is news.
+    pub(crate) fn follow(&mut self, partition: Partition, epoch: Epoch) {
+        let Self { cache, keeper, post } = self;
+        let before = post.first_keeper(partition);
+        if post.detours.learn(&post.placement, partition, epoch) {
+            post.is_rerouted = true;
+            keeper.rerouted(post, partition);
+            cache.ask_again_in(post, partition);
+            cache.recheck(post, partition, before);
+        }
+    }
+
+    /// Starts a detour, if a keeper of `partition` is known to be slow.
+    pub(crate) fn avoid_slow_keepers(&mut self, partition: Partition) {
+        let Some(epoch) = self.post.detours.choose(&self.post.placement, partition) else { return };
+        reached("a partition took a detour");
+        self.post.stats.detours += 1;
+        self.follow(partition, epoch);
+        if let Some(first) = self.post.first_keeper(partition) {
+            self.post.tell_of_detour(first, Pace::Urgent, partition);
+        }
     }
 
     /// Handles a batch of messages.
     pub(crate) fn receive(&mut self, from: NodeId, batch: &[u8]) {
-        let Self { cache, keeper, post } = self;
+        let mut told = None;
         for message in message::decode_all(batch) {
             let Ok(message) = message else {
                 return tracing::warn!("node {from} sent a malformed message about locks");
             };
+            if !self.post.detours.is_empty() && !matches!(message, Message::Detour(..)) {
+                let partition = Message::partition(&message, &self.post.placement);
+                if told != Some((partition, self.post.epoch(partition))) {
+                    self.post.tell_of_detour(from, Pace::Urgent, partition);
+                }
+            }
+            let Self { cache, keeper, post } = self;
             match message {
+                Message::Detour(partition, epoch) => {
+                    told = Some((partition, epoch));
+                    self.follow(partition, epoch);
+                }
                 Message::ToKeeper(key, _) => {
                     keeper.receive(post, from, post.placement.partition_of(key), message)
                 }
@@ -59,6 +99,20 @@ impl State {
     }
 
     pub(crate) fn answer(&mut self, from: NodeId, call: Call) -> Reply {
+        match call {
+            Call::Install(partition, epoch, ..) => self.follow(partition, epoch),
+            Call::Report(ref wanted) => wanted.iter().for_each(|(it, epoch)| self.follow(*it, *epoch)),
+            Call::Pins(key) | Call::LingeringPins(key) => {
+                let partition = self.post.placement.partition_of(key);
+                if self.post.first_keeper(partition) != Some(self.post.me) {
+                    self.post.tell_of_detour(from, Pace::Urgent, partition);
+                }
+            }
+            Call::InUse(partition) if !self.post.keepers(partition).contains(&self.post.me) => {
+                self.post.tell_of_detour(from, Pace::Urgent, partition);
+            }
+            _ => {}
+        }
         let Self { cache, keeper, post } = self;
         let reply = match call {
             Call::Seal(partition, epoch) => keeper.seal(post, partition, epoch).map(Reply::Table),
@@ -79,6 +133,8 @@ impl State {
             Call::LingeringPins(key) => {
                 keeper.lingering_pins(post, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes))
             }
+            Call::Present => Some(Reply::Present),
+            Call::InUse(partition) => keeper.in_use(partition).map(Reply::InUse),
             Call::IsVoid(key) => Some(Reply::IsVoid(cache.downconvert_if_void(post, key))),
             Call::HasPin(key) => Some(Reply::HasPin(cache.holds_or_pins(key))),
             Call::IsInUse(key) => Some(Reply::HasPin(cache.is_pinned(key))),
@@ -95,8 +151,7 @@ mod tests {
     use super::*;
     use crate::cache::Want;
     use crate::fuzz::{NODES, adopt, work};
-    use crate::message::{Epoch, Urge};
-    use crate::placement::Partition;
+    use crate::message::Urge;
     use crate::{Key, Mode};
 
     #[test]
@@ -110,7 +165,7 @@ mod tests {
         // In a view that this node skips, another begins a rebuild and gets no further than the report.
         adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
         adopt(&mut state, [Active, Suspect, Suspect, Suspect]);
-        state.answer(NODES[1], Call::Report(vec![(Partition(0), Epoch(2))]));
+        state.answer(NODES[1], Call::Report(vec![(Partition(0), Epoch { view: 2, detour: 0 })]));
         state.answer(NODES[0], Call::Install(partition, epoch, keepers, Default::default()));
         state.keeper.recorded(&mut state.post, partition, epoch);
         assert!(state.keeper.plan(&state.post, partition).is_none());

@@ -33,6 +33,8 @@ pub struct Stats {
     pub takeovers: u64,
     /// Those whose table had to be rebuilt from the holders.
     pub rebuilds: u64,
+    /// Times that it chose other keepers for a partition, because one was slow.
+    pub detours: u64,
     /// Times that it had the cluster check on a node that kept it waiting.
     pub probes: u64,
     /// Batches in which the messages went.

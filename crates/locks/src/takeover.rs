@@ -78,6 +78,10 @@ pub(crate) async fn run(node: Rc<Node>, partition: Partition) {
     }
 }
 
+fn epoch_of(record: &KeeperRecord) -> Epoch {
+    Epoch { view: record.epoch, detour: record.detour }
+}
+
 struct Takeover<'a> {
     node: &'a Node,
     plan: Plan,
@@ -90,10 +94,10 @@ impl Takeover<'_> {
         let Plan { partition, epoch, .. } = self.plan;
         let sector = self.read_sector().await?;
         let mut previous = KeeperRecord::decode(&sector, self.node.cluster.superblock().volume, partition.0);
-        if let Some(later) = previous.take_if(|previous| previous.epoch >= epoch.0) {
+        if let Some(later) = previous.take_if(|previous| epoch_of(previous) >= epoch) {
             let newest = self.node.cluster.read_view_number().await.map_err(|_| Failure::Refused)?;
-            if newest > epoch.0 && newest >= later.epoch {
-                self.node.view_after(epoch.0).await;
+            self.node.with_newest_view(|state| state.follow(partition, epoch_of(&later)));
+            if self.node.route(partition).0 > epoch && newest >= later.epoch {
                 return Err(Failure::Overtaken);
             }
             // A view is durable before any record names it, so this record is damaged or left over, and
@@ -120,29 +124,35 @@ impl Takeover<'_> {
         Ok(())
     }
 
-    /// Returns once the view names other keepers than the plan does.
+    /// Returns once the view or a detour names other keepers than the plan does.
     async fn outdated(&self) {
-        while let placement = self.node.placement()
-            && *placement.keepers(self.plan.partition) == *self.plan.keepers
+        while let (epoch, keepers) = self.node.route(self.plan.partition)
+            && keepers == self.plan.keepers
         {
-            self.node.view_after(placement.view_number).await;
+            self.node.route_after(self.plan.partition, epoch).await;
         }
     }
 
     /// Seals any one of the previous keepers, which stops them all. Waits until one has answered or all
     /// are known to have nothing.
     async fn seal(&self, previous: Option<KeeperRecord>) -> Option<Bytes> {
-        let KeeperRecord { epoch, mut keepers, .. } = previous?;
+        let (epoch, mut keepers) = previous.map(|previous| (epoch_of(&previous), previous.keepers))?;
         let placement = self.node.placement();
         if keepers.iter().any(|keeper| placement.standing(*keeper) == Some(Standing::Suspect)) {
             reached("a suspected keeper was replaced");
         }
         keepers.retain(|keeper| placement.may_be_alive(*keeper));
-        keepers.sort_by_key(|keeper| (*keeper != self.node.cluster.me(), !placement.is_responsive(*keeper)));
+        keepers.sort_by_key(|keeper| {
+            (
+                *keeper != self.node.cluster.me(),
+                !self.plan.keepers.contains(keeper),
+                !placement.is_responsive(*keeper),
+            )
+        });
         let mut answers: FuturesUnordered<_> = (keepers.iter().copied().zip(0..))
             .map(|(keeper, turn)| async move {
                 sleep(HEAD_START * turn).await;
-                (keeper, self.node.call(keeper, Call::Seal(self.plan.partition, Epoch(epoch))).await)
+                (keeper, self.node.call(keeper, Call::Seal(self.plan.partition, epoch)).await)
             })
             .collect();
         loop {
@@ -176,7 +186,12 @@ impl Takeover<'_> {
     /// compared against it.
     async fn record(&self, mut expected: Sector) -> Result<(), Failure> {
         let Plan { partition, epoch, ref keepers } = self.plan;
-        let record = KeeperRecord { epoch: epoch.0, attempt: random(), keepers: keepers.to_vec() };
+        let record = KeeperRecord {
+            epoch: epoch.view,
+            detour: epoch.detour,
+            attempt: random(),
+            keepers: keepers.to_vec(),
+        };
         let ours = record.encode(self.node.cluster.superblock().volume, partition.0);
         while self.node.cluster.disk().compare_and_write(self.offset(), &expected, &ours).await?
             == Swap::Miscompare

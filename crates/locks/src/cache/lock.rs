@@ -314,7 +314,7 @@ impl Lock<'_> {
         self.books.last_ticket.0 += 1;
         self.post.stats.requests.entry(self.key.space).or_default()[mode as usize] += 1;
         let request = Request { ticket: self.books.last_ticket, mode, urge };
-        let obstacle = Obstacle { node: self.post.placement.first_keeper(self.partition), stalled: false };
+        let obstacle = Obstacle { node: self.post.first_keeper(self.partition), stalled: false };
         self.traffic().asking =
             Some(Asking { request, ticks: 0, obstacle, listed: false, recall: None, grant: None });
         self.tell(Pace::Urgent, ToKeeper::Request(request));

@@ -90,6 +90,10 @@ impl Arbiter {
         self.queues.len()
     }
 
+    pub(crate) fn waiters(&self) -> impl Iterator<Item = NodeId> {
+        self.queues.values().flat_map(|queue| &queue.waiters).map(|waiter| waiter.node)
+    }
+
     pub(crate) fn receive(
         &mut self,
         replica: &mut Replica,

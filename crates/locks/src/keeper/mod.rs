@@ -130,12 +130,35 @@ impl Keeper {
             if let Some((arbiter, replica)) = share.deciding() {
                 arbiter.view_changed(replica, post);
             } else if let Role::TakingOver { backlog, .. } = &mut share.role {
-                backlog.retain(|(from, message)| !is_request(message) || post.placement.is_responsive(*from));
+                backlog
+                    .retain(|(from, message)| !message.is_request() || post.placement.is_responsive(*from));
             }
             if someone_went && !share.replicas.is_empty() {
                 self.to_sweep.insert(partition);
             }
         }
+    }
+
+    /// Follows a detour. Those who wait here must ask again, and no view will tell them so.
+    pub(crate) fn rerouted(&mut self, post: &mut Post, partition: Partition) {
+        let waiting: BTreeSet<_> = match &self.shares[partition.index()].role {
+            Role::NotFirst => BTreeSet::new(),
+            Role::TakingOver { backlog, .. } => backlog.iter().map(|(from, _)| *from).collect(),
+            Role::First(arbiter) => arbiter.waiters().collect(),
+        };
+        waiting.into_iter().for_each(|node| post.tell_of_detour(node, Pace::Urgent, partition));
+        self.review(post, partition);
+        if post.first_keeper(partition) == Some(post.me) {
+            self.hurried.push(partition);
+            for node in post.placement.clone().candidates(partition) {
+                post.tell_of_detour(*node, Pace::Urgent, partition);
+            }
+        }
+    }
+
+    /// The epoch of the copy that is not sealed, if there is one.
+    pub(crate) fn in_use(&self, partition: Partition) -> Option<Epoch> {
+        self.shares.get(partition.index())?.replicas.iter().find(|it| !it.sealed).map(|it| it.epoch)
     }
 
     /// Looks at every queue again, since more is known about a silent node.
@@ -150,12 +173,12 @@ impl Keeper {
     fn review(&mut self, post: &mut Post, partition: Partition) {
         let share = &mut self.shares[partition.index()];
         for replica in &mut share.replicas {
-            replica.sealed |= *replica.keepers != *post.placement.keepers(partition);
+            replica.sealed |= *replica.keepers != *post.keepers(partition);
             if replica.sealed {
                 post.send_to_keeper(partition, Pace::Urgent, Message::Outdated(partition, replica.epoch));
             }
         }
-        if post.placement.first_keeper(partition) != Some(post.me) {
+        if post.first_keeper(partition) != Some(post.me) {
             share.role = Role::NotFirst;
         } else if share.deciding().is_none() && !matches!(share.role, Role::TakingOver { .. }) {
             share.role = Role::TakingOver { backlog: Vec::new(), awaited: Awaited::All(Vec::new()) };
@@ -169,7 +192,7 @@ impl Keeper {
         let Some(share) = self.shares.get_mut(partition.index()) else { return };
         if let Role::TakingOver { backlog, awaited } = &mut share.role {
             let parcel = (from, message);
-            let repeated = is_request(&parcel.1) && backlog.contains(&parcel);
+            let repeated = parcel.1.is_request() && backlog.contains(&parcel);
             if let Message::ToKeeper(key, ToKeeper::Request(request)) = parcel.1 {
                 self.hurried.extend((!share.takeover_running).then_some(partition));
                 if repeated {
@@ -187,7 +210,7 @@ impl Keeper {
             Message::Outdated(_, epoch) if epoch < replica.epoch => {
                 post.send(from, Pace::Urgent, Message::Retire(partition, replica.epoch));
             }
-            Message::Outdated(_, epoch) if epoch.0 < post.placement.view_number => {
+            Message::Outdated(_, epoch) if epoch < post.epoch(partition) => {
                 reached("a first keeper had missed a view that replaced it");
                 replica.sealed = true;
                 self.review(post, partition);
@@ -287,8 +310,7 @@ impl Keeper {
             self.takeovers -= 1;
             return None;
         }
-        let keepers = post.placement.keepers(partition).into();
-        Some(Plan { partition, epoch: Epoch(post.placement.view_number), keepers })
+        Some(Plan { partition, epoch: post.epoch(partition), keepers: post.keepers(partition).into() })
     }
 
     /// Notes whose answers the takeover now waits for.
@@ -353,8 +375,4 @@ impl Keeper {
             }
         }
     }
-}
-
-fn is_request(message: &Message) -> bool {
-    matches!(message, Message::ToKeeper(_, ToKeeper::Request(_)))
 }

@@ -23,7 +23,9 @@ use crate::farm::{Farm, Node, Use, key, messages, ms, until};
 const DIRECTORY: Key = Key { space: 0, id: 0, serial: 0, born: None };
 
 /// A campaign of the usual size takes each of these paths.
-const PATHS: [&str; 16] = [
+const PATHS: [&str; 18] = [
+    "a partition took a detour",
+    "a slow keeper was merely busy",
     "a lock became void before its caller had it",
     "a new key that stayed in use was registered",
     "a void node came back",

@@ -58,6 +58,8 @@ pub struct Farm {
     pub downgrades: Cell<bool>,
     /// The longest that a downconvert or a replay takes.
     pub work_max: Cell<Duration>,
+    /// Over how many racks the hosts are spread, if they name any.
+    pub racks: Cell<usize>,
 }
 
 impl Farm {
@@ -76,11 +78,17 @@ impl Farm {
             replays_held: false.into(),
             downgrades: false.into(),
             work_max: Duration::from_micros(300).into(),
+            racks: 0.into(),
         })
     }
 
     pub fn host(index: usize) -> Host {
         Host::new(format!("node{index}"), [10, 0, (index / 200) as u8, 1 + (index % 200) as u8].into())
+    }
+
+    pub fn rack_of(&self, host: Host) -> Option<String> {
+        let index: usize = host.name().strip_prefix("node")?.parse().ok()?;
+        Some(format!("rack{}", index.checked_rem(self.racks.get())?))
     }
 
     async fn work(&self) {
@@ -91,7 +99,8 @@ impl Farm {
         let farm = self.clone();
         host.spawn(async move {
             let disk = allmend_iscsi::connect(&farm.disk.url(), Options::default()).await.ok()?;
-            let config = allmend_cluster::Config { name: host.name(), ..Default::default() };
+            let config =
+                allmend_cluster::Config { name: host.name(), rack: farm.rack_of(host), ..Default::default() };
             let cluster = Cluster::join(disk, farm.superblock.clone(), config, farm.replay()).await.ok()?;
             let config = Config { cached_max: farm.cached_max.get() };
             let node = Rc::new_cyclic(|node: &Weak<Node>| Node {

@@ -1,6 +1,7 @@
 //! The locks on the real cluster and the real disk, in the simulator.
 
 mod campaign;
+mod detours;
 mod failures;
 mod farm;
 mod sharing;

@@ -1,0 +1,58 @@
+//! Asking a key's first keeper whom its table lists. Such a question follows views and detours as a request does.
+
+use std::time::Duration;
+
+use allmend_env::sleep;
+use allmend_format::{Feature, NodeId};
+use futures::future::{join, join_all};
+
+use crate::Key;
+use crate::message::{Call, Epoch, Reply};
+use crate::node::Node;
+use crate::post::Pace;
+use crate::roll_call::Question;
+
+/// How soon a node that was not ready is asked again.
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(5);
+
+/// How old a table may be. One that has been replaced lacks the pins that were made since.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Age {
+    /// Of this epoch or a later one.
+    Since(Epoch),
+    /// Not replaced before the question was asked. Its first keeper may not know, so the others are asked too.
+    Current,
+}
+
+impl Node {
+    pub(crate) async fn ask_keeper(&self, question: fn(Key) -> Call, key: Key, age: Age) -> Vec<NodeId> {
+        let partition = self.placement().partition_of(key);
+        loop {
+            let _watched = Question::new(self, partition);
+            let (route, keepers) = self.route(partition);
+            let ask = async {
+                // Members of earlier releases do not know that question, and take no detours.
+                let confirms = age == Age::Current && self.cluster.has_feature(Feature::Racks);
+                let others = keepers.iter().skip(1).filter(|_| confirms);
+                let confirmations = join_all(others.map(|keeper| self.call(*keeper, Call::InUse(partition))));
+                let answer = async { self.call(*keepers.first()?, question(key)).await };
+                if let (Some(Reply::Pins(epoch, nodes)), confirmations) = join(answer, confirmations).await
+                    && !matches!(age, Age::Since(since) if epoch < since)
+                    && confirmations.iter().all(|it| matches!(it, Some(Reply::InUse(used)) if *used == epoch))
+                {
+                    return Some(nodes);
+                }
+                self.with(|state| {
+                    keepers.iter().for_each(|it| state.post.tell_of_detour(*it, Pace::Urgent, partition))
+                });
+                sleep(RETRY_DELAY).await;
+                None
+            };
+            tokio::select! {
+                biased;
+                nodes = ask => if let Some(nodes) = nodes { return nodes },
+                () = self.route_after(partition, route) => {}
+            }
+        }
+    }
+}
