@@ -34,7 +34,7 @@ pub use admin::status::{SlotState, SlotStatus, Status, status};
 pub use cluster::Cluster;
 pub use config::{Config, Timing};
 pub use error::{Error, Gone, Stopped};
-pub use latest::Follower;
+pub use latest::{Ended, Follower};
 pub use membership::doorstep::wait_for_peers;
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
 pub use recovery::Replay;

@@ -12,9 +12,9 @@ use allmend_env::{Instant, now, sleep};
 use allmend_format::{NodeId, Protocols};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
 
 use crate::cluster::Node;
+use crate::latest::Latest;
 use crate::{Channel, Cluster};
 
 /// For how long something must have failed to count as blocked. A recovery is promised within this time.
@@ -38,7 +38,7 @@ pub enum Blockage {
 }
 
 /// When each blockage was last reported.
-pub(crate) type Blockages = watch::Sender<BTreeMap<Blockage, Instant>>;
+pub(crate) type Blockages = Latest<BTreeMap<Blockage, Instant>>;
 
 pub(crate) fn listen_for_blockages(node: &Rc<Node>) {
     let weak = Rc::downgrade(node);
