@@ -89,6 +89,9 @@ pub(crate) fn work(state: &mut State) {
             state.receive(to, &batch);
         }
     }
+    for recall in state.cache.take_first_recalls() {
+        state.cache.answer_first_recall(&mut state.post, recall, Some("value".into()));
+    }
     for Job { key, .. } in state.cache.take_jobs() {
         state.cache.downconverted(&mut state.post, key, Some("value".into()));
     }

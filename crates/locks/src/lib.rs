@@ -68,6 +68,12 @@ pub trait Holder {
         keep: Option<Mode>,
     ) -> LocalBoxFuture<'static, Option<Bytes>>;
 
+    /// The value for the next holders of a key that this node has created, and has since kept shared. No keeper has one,
+    /// since that downgrade sent nothing.
+    fn value(&self, _key: Key) -> Option<Bytes> {
+        None
+    }
+
     /// What to do with an exclusive lock, if nobody has taken it so for two seconds.
     fn when_idle(&self, _key: Key) -> WhenIdle {
         WhenIdle::Keep

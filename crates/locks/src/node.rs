@@ -245,6 +245,10 @@ impl Node {
     async fn work(self: Rc<Self>) {
         loop {
             self.work.wait(Duration::ZERO).await;
+            for recall in self.with(|state| state.cache.take_first_recalls()) {
+                let value = self.holder.upgrade().and_then(|holder| holder.value(recall.0));
+                self.with(|state| state.cache.answer_first_recall(&mut state.post, recall, value));
+            }
             let (batches, probes, jobs, takeovers) = self.with(|state| {
                 let takeovers: Vec<_> = std::iter::from_fn(|| state.keeper.begin_takeover()).collect();
                 (state.post.take_urgent(), state.post.take_probes(), state.cache.take_jobs(), takeovers)

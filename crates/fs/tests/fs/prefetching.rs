@@ -72,6 +72,37 @@ fn a_walk_through_a_tree_costs_few_messages_in_whatever_order_it_goes() {
 }
 
 #[test]
+fn inodes_come_with_their_locks_though_their_creator_has_long_been_idle() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, reader, remover) = (rig.mount().await, rig.mount().await, rig.mount().await);
+        let files = maker.run(async |fs| {
+            let mut files = Vec::new();
+            for name in 0..20 {
+                files.push(put(fs, fs.root(), &name.to_string(), b"text").await.unwrap());
+            }
+            sleep(Duration::from_secs(10)).await;
+            assert!(fs.stats().locks.idle_downgrades >= 20);
+            files
+        });
+        let files = files.await;
+        for (node, files, exclusively) in [
+            (&reader, files[..10].to_vec(), false),
+            (&remover, files[..10].to_vec(), false),
+            (&remover, files[10..].to_vec(), true),
+        ] {
+            let stat = node.run(async move |fs| {
+                let before = fs.stats().locks.values;
+                for file in files {
+                    assert_eq!(fs.getattr_locked(file, exclusively).await.unwrap().size, 4);
+                }
+                assert_eq!(fs.stats().locks.values - before, 10);
+            });
+            stat.await;
+        }
+    });
+}
+
+#[test]
 fn the_inodes_of_a_node_that_has_left_are_read_together() {
     on_volume(512 * MIB, async |rig| {
         let (maker, walker) = (rig.mount().await, rig.mount().await);

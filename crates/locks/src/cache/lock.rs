@@ -115,6 +115,9 @@ impl Lock<'_> {
             return;
         }
         let recall = Recall { keep: recall.keep.max(Level::Pinned), ..recall };
+        if ticket == Ticket::BIRTH && recall.keep == Level::Shared && self.entry.is_shared_since_birth() {
+            return self.books.first_recalls.push((self.key, epoch));
+        }
         if ticket != self.entry.ticket || self.entry.level <= recall.keep {
             self.release(Pace::Urgent, None);
         }
@@ -176,8 +179,8 @@ impl Lock<'_> {
         else {
             unreachable!("only a surrender that began can end");
         };
-        let value =
-            value.filter(|value| self.entry.level == Level::Exclusive && value.len() <= VALUE_BYTES_MAX);
+        let is_news = self.entry.level == Level::Exclusive || self.entry.is_shared_since_birth();
+        let value = value.filter(|value| is_news && value.len() <= VALUE_BYTES_MAX);
         self.set_level(if keep == Level::Pinned && self.entry.pins == 0 { Level::Nothing } else { keep });
         (self.entry.sticky, self.entry.sticky_told) = (false, None);
         self.traffic().waiters.iter_mut().for_each(|waiter| waiter.early = false);
