@@ -79,25 +79,14 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
     let stat = |pairs| {
         (0..pairs)
             .for_each(|_| assert!(node.path("assets/trees/oak").exists() && !node.path("absent").exists()));
-        pairs * (3 + 1)
     };
-    let before = node.counter("/fuse/calls/lookup");
-    assert_eq!(before + stat(50), node.counter("/fuse/calls/lookup"));
-    // The kernel asks for the root's mode every 20 ms, and on a busy machine a hundred stats take longer.
-    // Each try begins with a stat of its own, since after a stall the pause between tries is longer than that.
-    wait_until("a hundred stats that ask once for each name", || {
+    // No name that exists is asked for, and the attributes of each only once a lease or a moment.
+    wait_until("a hundred stats that ask only for the absent name", || {
         stat(1);
-        let for_root = || node.counter("/fuse/root_getattrs");
-        let (began, root_before, expected) = (Instant::now(), for_root(), asked() + stat(50));
-        let (root, lapses) = (for_root() - root_before, began.elapsed().as_millis() as u64 / 20);
-        asked() - root == expected && root <= lapses
+        let (lookups, all) = (node.counter("/fuse/calls/lookup"), asked());
+        stat(50);
+        (node.counter("/fuse/calls/lookup"), asked()) == (lookups + 50, all + 50)
     });
-    for _ in 0..25 {
-        wait_until("four stats that ask once for each name", || {
-            stat(1);
-            asked() + stat(2) == asked()
-        });
-    }
     let oak = fs::File::open(node.path("assets/trees/oak")).unwrap();
     wait_until("a hundred fstats that never reach the node", || {
         oak.metadata().unwrap();

@@ -259,6 +259,8 @@ fn a_look_at_the_old_name_costs_a_directory_its_path_neither_before_nor_after_it
     farm.shell("cd 0; mkdir -p old/dir new");
     let (node, old, dir) = (farm.node(1), enter(&farm, "old"), enter(&farm, "old/dir"));
     let look = || assert_eq!(sys::statat(&old, "dir", AtFlags::empty()).err(), Some(Errno::NOENT));
+    // After this the kernel asks for the name again (`fuse_setattr`).
+    farm.shell("chmod 755 1/old/dir");
     node.set_failpoints("fuse.lookup.begin hold");
     thread::scope(|scope| {
         scope.spawn(look);

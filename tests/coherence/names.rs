@@ -91,15 +91,14 @@ fn the_owner_of_a_hot_directory_sees_the_changes_that_it_makes_for_others() {
     farm.finish();
 }
 
-/// A name that the kernel may keep can outlive a change, if the thread that was told of it is slow to run.
 #[test]
-fn every_walk_asks_for_every_directory_on_its_way() {
+fn a_walk_asks_for_no_directory_on_its_way_until_that_is_moved() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 1/top/name");
     let walk = || rustix::fs::open(farm.path(1, "top/name"), rustix::fs::OFlags::PATH, 0.into()).map(drop);
     let before = farm.node(1).counter("/fuse/calls/lookup");
     (0..1000).for_each(|_| walk().unwrap());
-    assert!(farm.node(1).counter("/fuse/calls/lookup") >= before + 2000);
+    assert!(farm.node(1).counter("/fuse/calls/lookup") < before + 10);
     farm.shell("mv 0/top/name 0/top/moved");
     assert_eq!(walk(), Err(rustix::io::Errno::NOENT));
     farm.finish();

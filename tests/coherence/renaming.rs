@@ -377,9 +377,10 @@ fn a_waiting_lookup_is_not_given_the_file_that_a_rename_would_have_moved_had_it_
             let old = fs::metadata(path(0, "from")).unwrap().ino();
             fs::hard_link(path(0, "from"), path(0, "kept")).unwrap();
             fs::rename(path(0, "other"), path(0, "from")).unwrap();
-            let lookups = node.counter("/fuse/calls/lookup");
+            let asked = || node.counter("/fuse/calls/lookup") + node.counter("/fuse/calls/getattr");
+            let before = asked();
             let look = scope.spawn(|| fs::metadata(path(1, "to")).map(|found| found.ino()).ok());
-            wait_until("the walk to begin", || node.counter("/fuse/calls/lookup") > lookups);
+            wait_until("the walk to begin", || asked() > before);
             node.set_failpoints("");
             (look.join().unwrap(), old)
         });

@@ -12,8 +12,11 @@ use crate::inode::Inode;
 /// A cache above the file system, which must forget what a lock covers before the lock goes.
 pub trait KernelCache {
     /// Writes back and forgets what it may not have under the lock that `file` keeps. Without any lock, that is
-    /// the attributes and the contents; of a directory, those are its names.
+    /// the attributes, the contents and the file's own names; of a directory, the contents are the names in it.
     fn recall(&self, file: FileId, recall: Recall) -> LocalBoxFuture<'static, ()>;
+
+    /// The [remembered permissions](crate::Fs::remembered_permissions) of `dir` are about to be false, and so may be its name.
+    fn access_ends(&self, _dir: FileId) {}
 
     /// Another node has extended `file`, which is open here, to `size`.
     fn extended(&self, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {

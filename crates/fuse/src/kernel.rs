@@ -41,6 +41,28 @@ pub trait Kernel {
     /// dropped. The result is false if the kernel had nothing by that name.
     fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool>;
 
+    /// By how much a timeout may be outlasted. The kernel rounds it up to whole ticks, and honours it through the last one.
+    fn timeout_rounding(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(20)
+    }
+
+    /// Whether the node may open file handles, and so reach any inode without a lock of the kernel's, and whether that ends
+    /// the timeout of the inode's dentry (`fuse_get_dentry`).
+    fn can_expire_names(&self) -> bool {
+        false
+    }
+
+    /// Starts to do that to each of `inodes`. False if the mount is out of reach.
+    fn expire_names(&self, _inodes: Vec<NodeId>) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
+    /// Has the attributes and the ACL of `dir` expired if the lease ends, for as long as the result lives. `None` if only the
+    /// node can. A drop of pages does that.
+    fn post_gate(&self, dir: NodeId) -> Option<Posted> {
+        self.post_pages(dir, false)
+    }
+
     /// Whether a [`Notification::RaiseSize`] for `inode` still waits for a thread or a processor, and not yet for its page.
     fn has_yet_to_raise(&self, _inode: NodeId) -> bool {
         false

@@ -49,8 +49,8 @@ impl Dentry {
 #[derive(Default)]
 pub struct Dcache {
     hashed: RefCell<BTreeMap<Key, Rc<Dentry>>>,
-    /// The one dentry of each directory, by `nodeid`.
-    directories: RefCell<BTreeMap<u64, Weak<Dentry>>>,
+    /// The dentries of each inode, by `nodeid`, the latest last. A directory has only one.
+    aliases: RefCell<BTreeMap<u64, Vec<Weak<Dentry>>>>,
     in_lookup: RefCell<BTreeSet<Key>>,
     lookups_done: WaitQueue,
     last_number: Cell<u64>,
@@ -105,15 +105,22 @@ impl Dcache {
 
     /// `d_instantiate`.
     pub fn instantiate(&self, dentry: &Rc<Dentry>, inode: Rc<Inode>) {
-        if inode.is_directory() {
-            self.directories.borrow_mut().insert(inode.nodeid, Rc::downgrade(dentry));
-        }
+        let mut aliases = self.aliases.borrow_mut();
+        let aliases = aliases.entry(inode.nodeid).or_default();
+        aliases.retain(|alias| alias.strong_count() > 0);
+        aliases.push(Rc::downgrade(dentry));
         dentry.inode.replace(Some(inode));
     }
 
-    /// `d_find_any_alias`, of a directory.
+    /// `d_find_any_alias`.
+    pub fn any_alias_of(&self, inode: &Inode) -> Option<Rc<Dentry>> {
+        let is_its = |alias: &Rc<Dentry>| alias.inode().is_some_and(|it| it.nodeid == inode.nodeid);
+        self.aliases.borrow().get(&inode.nodeid)?.iter().rev().filter_map(Weak::upgrade).find(is_its)
+    }
+
+    /// The same, but only of a directory.
     pub fn alias_of(&self, directory: &Inode) -> Option<Rc<Dentry>> {
-        self.directories.borrow().get(&directory.nodeid)?.upgrade().filter(|alias| alias.inode().is_some())
+        self.any_alias_of(directory).filter(|_| directory.is_directory())
     }
 
     pub fn is_hashed(&self, dentry: &Rc<Dentry>) -> bool {

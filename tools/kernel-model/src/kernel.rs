@@ -166,6 +166,11 @@ impl Kernel {
         self.threads.borrow().get(&pid).map(|thread| thread.call.get()).unwrap_or_default()
     }
 
+    /// The paths of the rename that a process is in, as its memory would show.
+    pub fn paths_of(&self, pid: u32) -> Option<[String; 2]> {
+        Some(self.threads.borrow().get(&pid)?.paths.borrow().clone())
+    }
+
     /// Whether a process is fetching attributes for `fuse_permission`, as its stack would show.
     pub fn is_checking(&self, pid: u32) -> bool {
         self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_checking.get())

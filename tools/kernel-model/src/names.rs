@@ -165,6 +165,7 @@ impl Process {
             let _exclusive = lock_all(parents.iter().map(|place| &place.directory)).await;
             Ok(self.rename_locked(&from, &to, flags, again).await)
         });
+        self.thread.paths.replace([old.names.into(), new.names.into()]);
         self.shown_as(crate::Call::Rename(flags), call).await
     }
 

@@ -115,9 +115,25 @@ impl Process {
     /// An `open` of the root, and `open_by_handle_at` with `O_PATH`.
     pub(crate) async fn find_by_handle(&self, nodeid: u64) -> Result<Rc<Dentry>> {
         let _root = self.open_existing(self.kernel.root.clone(), O_DIRECTORY).await?;
-        let inode = self.kernel.inodes.get(nodeid).ok_or(Errno::STALE)?;
-        // `d_obtain_alias` gives a directory no second dentry.
-        Ok(self.kernel.dcache.alias_of(&inode).unwrap_or_else(|| self.kernel.dcache.root(inode)))
+        self.decode_handle(nodeid)
+    }
+
+    /// The same for each of `nodeids`, whose dentries are let go at once.
+    pub async fn touch_handles(&self, nodeids: &[u64]) -> Result<()> {
+        let _root = self.open_existing(self.kernel.root.clone(), O_DIRECTORY).await?;
+        for nodeid in nodeids {
+            _ = self.decode_handle(*nodeid);
+            self.kernel.preempt().await;
+        }
+        Ok(())
+    }
+
+    /// `fuse_get_dentry`, which ends the timeout of whichever dentry the inode has got last.
+    fn decode_handle(&self, nodeid: u64) -> Result<Rc<Dentry>> {
+        let (dcache, inode) = (&self.kernel.dcache, self.kernel.inodes.get(nodeid).ok_or(Errno::STALE)?);
+        let dentry = dcache.any_alias_of(&inode).unwrap_or_else(|| dcache.root(inode));
+        dentry.expiry.take();
+        Ok(dentry)
     }
 
     /// `open_last_lookups` and `lookup_open`.

@@ -78,6 +78,8 @@ pub(crate) struct Thread {
     pub is_asleep: Cell<bool>,
     pub call: Cell<Call>,
     pub is_checking: Cell<bool>,
+    /// The paths of its last rename.
+    pub paths: RefCell<[String; 2]>,
 }
 
 /// The system calls that a server tells apart by `/proc`.

@@ -92,6 +92,20 @@ bugs! {
     TornAttributes = "torn-attributes",
     /// Leave it to the kernel whether a caller may change a file's attributes.
     FormerOwner = "former-owner",
+    /// Leave a directory's gate open when a trusted name in it loses its lock.
+    GateStaysOpen = "gate-stays-open",
+    /// Let a caller pass a gate while names behind it are in doubt.
+    DoubtPassesGate = "doubt-passes-gate",
+    /// Give a timeout to a directory in which names are in doubt.
+    GateOpensInDoubt = "gate-opens-in-doubt",
+    /// Expire a name without waiting for the reply that trusts it.
+    TrustComesLate = "trust-comes-late",
+    /// Let the kernel move a dentry that has a timeout.
+    TimeoutMovesAlong = "timeout-moves-along",
+    /// Go on trusting names after a void lease, until their locks are surrendered.
+    NameOutlivesLease = "name-outlives-lease",
+    /// Go on trusting the name of an owned directory whose access lock has gone.
+    NameOutlivesAccess = "name-outlives-access",
     /// Let a timeout in the kernel run past the end of the lease.
     TimeoutOutlastsLease = "timeout-outlasts-lease",
     /// Hold nothing open for a call on its second try.

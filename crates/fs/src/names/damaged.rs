@@ -96,7 +96,7 @@ impl Fs {
         let mut edit = Edit::new(self, &parent, space);
         edit.set_entry(name, None, now()).await?;
         self.commit([edit]).await?;
-        self.directories.accesses.forget(file.block());
+        self.forget_access(file.block());
         self.directories.hints.note(dir, name, None);
         tracing::warn!(
             "removed a name of the damaged inode {file}; its space stays taken until `allmend fsck --repair`"

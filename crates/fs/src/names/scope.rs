@@ -171,7 +171,7 @@ impl Fs {
                 return false;
             };
             scope.accesses.push(scope.guards.swap_remove(index));
-            self.directories.accesses.forget(dir.block());
+            self.forget_access(dir.block());
         }
         true
     }

@@ -10,8 +10,8 @@
 //! 3. Once they have stood for a while they get one, in a reply that changes nothing.
 //!
 //! The kernel checks permissions by the mode and the owner that it has stored. A change of those waits out the
-//! earlier timeout instead of step 1, and is stored as `rights` describes. That is why timeouts are short. Nothing is
-//! lost by that: every call that names a file by its path sends a `LOOKUP`, which renews them.
+//! earlier timeout instead of step 1, and is stored as `rights` describes. That is why timeouts are short, but
+//! for those of quiet directories (`gates`).
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -30,14 +30,12 @@ use super::{Cache, count};
 use crate::protocol::abi;
 use crate::protocol::reply::Timeout;
 
-const TIMEOUT: Duration = Duration::from_millis(20);
-
-/// The kernel rounds a timeout up to whole ticks, and honours it through the last one.
-pub(super) const ROUNDING_MAX: Duration = Duration::from_millis(20);
+/// A short timeout, with what the kernel [adds](crate::Kernel::timeout_rounding) to it.
+pub(super) const MOMENT: Duration = Duration::from_millis(40);
 
 /// How long steps 1 and 2 allow for a caller to act on its reply. One that is later still meets the race only if
 /// a third thread looks within the same few nanoseconds.
-const LATE_MAX: Duration = Duration::from_millis(200);
+pub(super) const LATE_MAX: Duration = Duration::from_millis(200);
 
 /// How long the node tries to store a count of links. Its `stat` of an open file may wait for a truncate that waits for the rename.
 const STORE_LINKS_MAX: Duration = Duration::from_secs(5);
@@ -55,6 +53,10 @@ pub struct Attributes {
     told: Cell<abi::Attr>,
     /// From when `told` may get a timeout. `None` until it has been sent in a reply that the kernel may store.
     settled_from: Cell<Option<Instant>>,
+    /// Since when no reply has changed `told`.
+    told_since: Cell<Instant>,
+    /// The thread whose next request about this inode shows that `told` has been stored.
+    stored_by: Cell<Option<u32>>,
     pub rights: StoredRights,
     /// When the last timeout ends, if its caller has run at once.
     timeout_end: Cell<Instant>,
@@ -70,6 +72,9 @@ pub struct Attributes {
     pub is_losing_link: Cell<bool>,
     /// How often they have been expired. That makes the kernel discard the replies that are on their way.
     expiries: Cell<u64>,
+    expired_at: Cell<Instant>,
+    /// A thread that has had a reply since then, so that this cannot have crossed its next request.
+    uncrossed: Cell<Option<u32>>,
 }
 
 impl Attributes {
@@ -79,6 +84,8 @@ impl Attributes {
             told: attr.into(),
             // Another thread can find the new inode before it has its mode and its owner.
             settled_from: None.into(),
+            told_since: now().into(),
+            stored_by: None.into(),
             rights: StoredRights::default(),
             timeout_end: Instant::ZERO.into(),
             needs_expiry: false.into(),
@@ -87,6 +94,8 @@ impl Attributes {
             no_timeout_until: Instant::ZERO.into(),
             is_losing_link: false.into(),
             expiries: 0.into(),
+            expired_at: Instant::ZERO.into(),
+            uncrossed: None.into(),
         }
     }
 
@@ -108,7 +117,21 @@ impl Attributes {
                 self.rights.doubt_running_checks();
             }
         }
+        if new != old {
+            self.told_since.set(now());
+        }
         new != old
+    }
+
+    pub(super) fn has_stood_for(&self, time: Duration) -> bool {
+        self.told_since.get().elapsed() >= time
+    }
+
+    /// A request of `thread` names this inode, so it has acted on its last reply.
+    pub fn heard_from(&self, thread: u32) {
+        if self.stored_by.get() == Some(thread) {
+            self.settled_from.set(Some(Instant::ZERO));
+        }
     }
 
     /// The same for a program's `LOOKUP` or `GETATTR`.
@@ -127,6 +150,9 @@ impl Attributes {
     pub(super) fn expired(&self) {
         self.needs_expiry.set(false);
         count(&self.expiries);
+        self.expired_at.set(now());
+        self.stored_by.take();
+        self.uncrossed.take();
         self.rights.crossed_for.take();
     }
 
@@ -138,6 +164,24 @@ impl Attributes {
     /// Notes that the inode may hold something else than `told`.
     pub(super) fn unsettle(&self) {
         self.settled_from.set(None);
+        self.stored_by.take();
+    }
+
+    pub(super) fn expiries(&self) -> u64 {
+        self.expiries.get()
+    }
+
+    pub(super) fn note_timeout(&self, end: Instant) {
+        self.timeout_end.update(|last| last.max(end));
+    }
+
+    /// Notes that the inode has taken a reply without a timeout, since the last one that had one.
+    pub(super) fn forget_timeout(&self) {
+        self.timeout_end.set(Instant::ZERO);
+    }
+
+    pub(super) fn outlasts_moment(&self) -> bool {
+        self.timeout_end.get() > now() + MOMENT
     }
 
     /// Waits until the last timeout has ended.
@@ -146,9 +190,19 @@ impl Attributes {
             sleep_until(self.timeout_end.get()).await;
         }
     }
+}
 
+impl Inode {
     fn timeout_may_be_running(&self) -> bool {
-        self.timeout_end.get() != Instant::ZERO && now() < self.timeout_end.get() + LATE_MAX
+        let end = self.attributes.timeout_end.get();
+        let lateness = || self.file.id.is_directory().then(|| self.gate().lateness())?;
+        end != Instant::ZERO && now() < end + LATE_MAX && lateness().is_none_or(|late| now() < end + late)
+    }
+
+    /// Notes that the kernel is about to keep something that goes when the attributes are expired.
+    pub(super) fn note_kept(&self) {
+        self.attributes.needs_expiry.set(true);
+        self.file.may_have_timeout.set(true);
     }
 }
 
@@ -166,7 +220,7 @@ impl Cache {
         self.kernel.note_waiter(thread);
         match Box::pin(self.store_rights(inode)).await {
             true => self.discard(inode, to_wire(attr), thread),
-            false => self.choose_step(inode, to_wire(attr), attr.valid_until, thread),
+            false => self.choose_step(inode, to_wire(attr), Instant::ZERO, thread, false),
         }
     }
 
@@ -195,8 +249,10 @@ impl Cache {
             if Box::pin(self.insist_on_rights(inode)).await? {
                 return Ok(self.discard(inode, new, thread));
             }
+            // The lock may have gone meanwhile.
+            return Ok(self.choose_step(inode, new, Instant::ZERO, thread, true));
         }
-        Ok(self.choose_step(inode, new, valid_until, thread))
+        Ok(self.choose_step(inode, new, valid_until, thread, true))
     }
 
     /// [`Cache::tell`], unless that would have to [store rights](Cache::store_rights) first.
@@ -204,7 +260,7 @@ impl Cache {
         let new = to_wire(attr);
         inode.attributes.learn(new);
         (!inode.attributes.rights.may_differ())
-            .then(|| self.choose_step(inode, new, attr.valid_until, thread))
+            .then(|| self.choose_step(inode, new, attr.valid_until, thread, false))
     }
 
     /// Makes the reply that is due, of the three steps.
@@ -214,22 +270,25 @@ impl Cache {
         new: abi::Attr,
         valid_until: Instant,
         thread: u32,
+        is_getattr: bool,
     ) -> (abi::Attr, Timeout) {
         let state = &inode.attributes;
         let is_regular = new.mode & libc::S_IFMT == libc::S_IFREG;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
-        if state.is_losing_link.get() && !state.rights.are_behind.get() {
+        // To store anything would open the gate for an instant.
+        let shows_doubted = inode.has_doubted_names() && inode.timeout_may_be_running();
+        if (state.is_losing_link.get() || shows_doubted) && !state.rights.are_behind.get() {
             return self.discard(inode, new, thread);
         }
         if is_settled && !would_resize() {
             state.rights.are_behind.set(false);
             inode.size.forget_others(new.size);
             inode.size.may_become(new.size);
-            return (new, self.grant(inode, valid_until, thread));
+            return (new, self.grant(inode, valid_until, thread, is_getattr));
         }
         let must_be_stored = state.rights.are_behind.get();
-        if would_resize() || !must_be_stored && state.timeout_may_be_running() {
+        if would_resize() || !must_be_stored && inode.timeout_may_be_running() {
             return self.discard(inode, new, thread);
         }
         if must_be_stored {
@@ -242,6 +301,15 @@ impl Cache {
             && (!must_be_stored || state.rights.is_in_lull(self.receipts.expect(thread)))
         {
             state.settled_from.set(Some(now() + LATE_MAX));
+        }
+        let has_asked_since = state.uncrossed.replace(Some(thread)) == Some(thread)
+            || state.rights.crossed_for.get() == Some(thread)
+            || state.expired_at.get() == Instant::ZERO
+            || state.expired_at.get().elapsed() >= LATE_MAX;
+        // After a new mode another may follow, which would have to wait the timeout out.
+        let is_calm = !must_be_stored && inode.writers.get() == 0 && state.rights.have_stood();
+        if thread != 0 && has_asked_since && is_calm && state.told() == new {
+            state.stored_by.set(Some(thread));
         }
         self.offer(inode, new, thread);
         (new, Timeout::NONE)
@@ -321,9 +389,9 @@ impl Cache {
     /// could do harm: a size may have been raised since it was told.
     pub fn tell_nothing(&self, inode: &Inode, thread: u32) -> (abi::Attr, Timeout) {
         if planted(Bug::TrustedGuess) {
-            return (inode.attributes.told(), Timeout { length: TIMEOUT, deadline: now() + TIMEOUT });
+            return (inode.attributes.told(), Timeout { length: MOMENT / 2, deadline: now() + MOMENT / 2 });
         }
-        if !inode.file.id.is_directory() || inode.attributes.timeout_may_be_running() {
+        if !inode.file.id.is_directory() || inode.timeout_may_be_running() {
             return self.discard(inode, inode.attributes.told(), thread);
         }
         (inode.attributes.told(), Timeout::NONE)
@@ -341,6 +409,7 @@ impl Cache {
             }
         }
         inode.attributes.unsettle();
+        inode.attributes.told_since.set(now());
         match attr.kind {
             FileKind::Regular => self.set_by(inode, new.size, thread),
             _ => inode.file.receipts.add(self.receipts.expect(thread)),
@@ -353,6 +422,12 @@ impl Cache {
     /// The kernel expects only some of what a call on this node does to them, only in the inode that the call
     /// went through, and only once the caller runs again. By then another node may have seen the change.
     pub async fn expire_attributes(&self, file: &File) {
+        self.notify_of_expiry(file).await;
+        self.end_long_timeouts(file, true).await;
+    }
+
+    /// The same, but a long timeout runs on.
+    pub(super) async fn notify_of_expiry(&self, file: &File) {
         if !file.needs_expiry() {
             return;
         }
@@ -379,7 +454,7 @@ impl Cache {
         }
     }
 
-    pub(super) fn try_expire(&self, inode: &Inode) -> bool {
+    pub fn try_expire(&self, inode: &Inode) -> bool {
         count(&self.counters.attributes_expired);
         let is_expired = self.kernel.expire_attributes(inode.id);
         if is_expired {
@@ -388,16 +463,26 @@ impl Cache {
         is_expired
     }
 
-    pub(super) fn grant(&self, inode: &Inode, valid_until: Instant, thread: u32) -> Timeout {
-        let state = &inode.attributes;
-        if state.is_placeholder || !(state.no_timeout_until.get()..valid_until).contains(&now()) {
+    pub(super) fn grant(
+        &self,
+        inode: &Inode,
+        valid_until: Instant,
+        thread: u32,
+        is_getattr: bool,
+    ) -> Timeout {
+        let (state, is_directory) = (&inode.attributes, inode.file.id.is_directory());
+        // A directory's made-up attributes cannot come late once the replies that make its inode are in.
+        let is_guess = state.is_placeholder && !(is_directory && is_getattr && inode.finders.are_in());
+        if is_guess || !(state.no_timeout_until.get()..valid_until).contains(&now()) {
             return Timeout::NONE;
         }
-        state.needs_expiry.set(true);
+        inode.note_kept();
         state.granted_to.set(thread);
-        inode.file.may_have_timeout.set(true);
-        state.timeout_end.set(now() + TIMEOUT + ROUNDING_MAX);
-        Timeout { length: TIMEOUT, deadline: valid_until }
+        if is_directory {
+            return self.open_gate(inode, valid_until, thread, is_getattr);
+        }
+        state.note_timeout(now() + MOMENT);
+        Timeout { length: MOMENT - self.kernel.timeout_rounding(), deadline: valid_until }
     }
 }
 

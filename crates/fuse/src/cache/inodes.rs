@@ -22,6 +22,8 @@ use rustc_hash::FxHashMap;
 
 use super::attributes::Attributes;
 use super::exposure::Exposure;
+use super::gates::Gate;
+use super::names::{Names, Trust};
 use super::pages::{Filled, Pages};
 use super::receipts::Receipts;
 use super::size::Size;
@@ -39,6 +41,9 @@ pub struct Inode {
     pub attributes: Attributes,
     pub size: Size,
     pub filled: Filled,
+    pub trust: Trust,
+    /// Only a directory has these.
+    directory: Option<Box<(Gate, Names)>>,
     pub(super) exposure: RefCell<Option<Box<Exposure>>>,
     /// The open descriptors, and of those the ones that can write and the ones of running programs.
     pub opens: Cell<u32>,
@@ -98,6 +103,24 @@ impl Inode {
         self.names.borrow().last().cloned()
     }
 
+    pub fn has_name(&self, name: &Name) -> bool {
+        self.names.borrow().last() == Some(name)
+    }
+
+    /// Of a directory.
+    pub fn gate(&self) -> &Gate {
+        &self.directory.as_ref().expect("only a directory has a gate").0
+    }
+
+    /// The names in a directory.
+    pub fn entries(&self) -> &Names {
+        &self.directory.as_ref().expect("only a directory has entries").1
+    }
+
+    pub fn has_doubted_names(&self) -> bool {
+        self.directory.as_ref().is_some_and(|it| it.1.are_in_doubt())
+    }
+
     pub fn last_parent(&self) -> NodeId {
         self.last_parent.get()
     }
@@ -115,6 +138,10 @@ impl File {
 
     pub fn any_inode(&self, condition: impl Fn(&Inode) -> bool) -> bool {
         self.inodes.borrow().values().filter_map(Weak::upgrade).any(|inode| condition(&inode))
+    }
+
+    pub(super) fn for_each_inode(&self, mut work: impl FnMut(&Inode)) {
+        self.inodes.borrow().values().filter_map(Weak::upgrade).for_each(|inode| work(&inode));
     }
 
     /// Whether any of its inodes has a timeout to expire. A file that gets thousands of links is not searched for each.
@@ -265,6 +292,8 @@ impl Inodes {
             size: Size::new(attributes.told().size),
             attributes,
             filled: Filled::default(),
+            trust: Trust::default(),
+            directory: id.is_directory().then(Box::default),
             exposure: RefCell::default(),
             opens: Cell::default(),
             writers: Cell::default(),

@@ -170,6 +170,12 @@ impl Receipts {
         self.0.borrow().iter().all(|receipt| receipt.is_in())
     }
 
+    /// By when all had come in.
+    pub fn in_since(&self) -> Option<Instant> {
+        let last = self.0.borrow().iter().filter_map(|receipt| receipt.due.get()).max();
+        last.filter(|_| self.are_in())
+    }
+
     /// Waits for those that have been added so far.
     pub async fn wait(&self, kernel: &dyn Kernel) {
         let receipts = self.0.borrow().clone();

@@ -15,6 +15,12 @@ use crate::tables::{Field, Tables};
 impl Cache {
     /// Adds the inodes in `tables`, and keeps those up to date from now on.
     pub fn restore(&self, tables: &Rc<Tables>) {
+        self.restore_inodes(tables);
+        let inodes = self.inodes.borrow().all();
+        self.doubt_inherited(&inodes);
+    }
+
+    fn restore_inodes(&self, tables: &Rc<Tables>) {
         let inodes = &mut *self.inodes.borrow_mut();
         let restore = |record| inodes.restore(record, Attributes::new(record.told()));
         for inode in Vec::from_iter(tables.inode_records().map(restore)) {
@@ -37,7 +43,7 @@ impl Cache {
         inodes.keep_in(tables.clone(), tables.header.get(Field::LastInode));
     }
 
-    /// Ends every timeout, so that the kernel asks before it believes anything. Returns the inodes.
+    /// Ends every timeout of attributes, and so closes every gate, so that the kernel asks before it believes anything. Returns the inodes.
     pub async fn doubt_everything(&self) -> Vec<Rc<Inode>> {
         let (inodes, pace) = (self.inodes.borrow().all(), Pace::default());
         for inode in &inodes {

@@ -5,7 +5,7 @@
 //!
 //! 1. **No program is told of a new mode or owner until the node has seen the inode have it.** The node stores it by a
 //!    `stat` of its own, which it repeats until then. Writes and ACLs, whose replies would cross that, wait meanwhile.
-//! 2. **The kernel keeps no ACL.** It would use one without a timeout (`get_inode_acl`).
+//! 2. **The kernel keeps no ACL of a file.** It would show one without a timeout (`get_inode_acl`). For directories, see `gates`.
 //!
 //! An ordinary user's node can reach only what is open, or is a caller's working directory. Any other inode is given a
 //! reply that it may store, and then a *lull*, in which writes and ACLs wait too. That first reply may have been crossed
@@ -24,7 +24,7 @@ use rustix::io::Errno;
 use tokio::sync::Mutex;
 
 use super::Cache;
-use super::attributes::{RETRY, to_wire};
+use super::attributes::{LATE_MAX, RETRY, to_wire};
 use super::inodes::{File, Inode};
 use super::receipts::{Receipt, WAIT_MAX};
 use crate::kernel::Rights;
@@ -67,6 +67,7 @@ pub struct StoredRights {
     pub(super) on_their_way: RefCell<Option<Rc<Receipt>>>,
     /// The threads that have ended a check since the mode last changed. `None` if it never has.
     checked_since_change: RefCell<Option<FxHashSet<u32>>>,
+    changed_at: Cell<Option<Instant>>,
     /// The access ACL that it was last told.
     pub acl: RefCell<Option<Bytes>>,
     /// Whether the file's capabilities have been removed since the last `SETATTR`.
@@ -107,6 +108,12 @@ impl StoredRights {
     /// Notes a new mode. Any thread may be in a check that has read the old one, however long ago.
     pub(super) fn doubt_running_checks(&self) {
         self.checked_since_change.replace(Some(FxHashSet::default()));
+        self.changed_at.set(Some(now()));
+    }
+
+    /// Whether the inode has had them for so long that a check which has read older ones has ended.
+    pub(super) fn have_stood(&self) -> bool {
+        !self.may_differ() && self.changed_at.get().is_none_or(|at| at.elapsed() >= 5 * LATE_MAX)
     }
 
     /// Whether `thread`, which asks for the ACL, may be in such a check. Its later ones cannot be.

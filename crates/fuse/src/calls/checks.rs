@@ -88,6 +88,7 @@ impl Adapter {
             else => return None,
         }
         reached("a check did not wait for a directory's owner");
+        self.fs.check_route(inode.file.id);
         self.fs.remembered_permissions(inode.file.id)
     }
 

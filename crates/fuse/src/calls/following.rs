@@ -294,6 +294,9 @@ impl Adapter {
         if is_move {
             inode.finders.wait(&**kernel).await;
         }
+        if !self.cache.expire_name(inode).await {
+            return Walk::Impossible;
+        }
         let _turn = self.following.walks.acquire().await;
         let Some((thread, walk)) = kernel.walker(path).await else { return Walk::Impossible };
         // The walk could find the dentry where it is about to be taken from.
@@ -339,10 +342,11 @@ impl Adapter {
     }
 
     fn arrive(&self, inode: &Rc<Inode>, name: Name) {
-        let mut inodes = self.cache.inodes.borrow_mut();
-        if inode.name().as_ref() == Some(&name) {
+        if inode.has_name(&name) {
             return;
         }
+        self.cache.release_name(inode);
+        let mut inodes = self.cache.inodes.borrow_mut();
         reached("the kernel followed a directory that had moved");
         count(&self.following.followed);
         if let Some(old) = inode.name() {

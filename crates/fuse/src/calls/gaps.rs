@@ -143,8 +143,13 @@ impl Adapter {
         if opcode != Lookup {
             self.sightings.clear(thread);
         }
-        // With a timeout the kernel would check without asking.
-        self.inode(dir).iter().for_each(|dir| dir.attributes.no_timeout_until.set(queue.closed_until));
+        // With timeouts the kernel would reach the directory and check it without asking.
+        if let Ok(dir) = self.inode(dir)
+            && dir.attributes.no_timeout_until.replace(queue.closed_until) <= now()
+        {
+            self.cache.try_expire(&dir);
+            self.cache.doubt_names_of(&dir.file, |_| true);
+        }
     }
 
     /// Delays a `GETATTR` of `thread` if its call would next queue for a lock that the node is waiting to try.

@@ -233,6 +233,15 @@ impl Adapter {
         waiting.interrupt.raise();
         // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.
         waiting.flush.iter().for_each(|flush| self.end_locks(flush));
+        // The kernel may be told of a failure, though the call has changed its file or its directory.
+        if let Some(inode) = self.cache.inode(NodeId(waiting.header.node)) {
+            if waiting.opcode == Opcode::Setattr {
+                self.cache.doubt_names_of(&inode.file, |_| true);
+            }
+            if inode.file.id.is_directory() {
+                self.cache.try_expire(&inode);
+            }
+        }
         let is_made = self.interrupts.made.borrow().contains(&waiting.header.unique);
         self.cache
             .kernel
@@ -271,6 +280,7 @@ impl Adapter {
             // The file may have changed before the caller was killed, while the kernel's size and pages have not.
             (Opcode::Write | Opcode::Fallocate | Opcode::Setattr, _) => {
                 let Ok(inode) = self.inode(inode) else { return };
+                self.cache.doubt_names_of(&inode.file, |_| true);
                 // Nothing else has a size for us to raise, and the kernel refuses that of a directory.
                 if inode.attributes.told().mode & libc::S_IFMT != libc::S_IFREG {
                     return self.cache.expire_attributes(&inode.file).await;

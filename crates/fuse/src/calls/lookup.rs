@@ -1,7 +1,6 @@
 //! Looking a name up, and choosing the inode that the kernel gets for it.
 //!
-//! **No dentry has a timeout.** Every name is looked up at each use, so the kernel never goes by a false one, there
-//! is none to take back when a lock goes, and the right to search each directory is checked every time.
+//! **Only a [`trusted`](super::trusted) name gets a timeout.** Any other is looked up at each use.
 //!
 //! **A name keeps its inode for as long as it keeps its file,** since watches and futexes belong to the inode. That
 //! holds for a *placeholder* too: an inode with made-up attributes, for a file whose lock is slow to come. It has its first
@@ -14,7 +13,7 @@ use std::time::Duration;
 use allmend_env::{Instant, failpoint, now, reached, timeout};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
-use allmend_fs::{Attr, Error, Handle};
+use allmend_fs::{Attr, Error, Handle, Place};
 use rustix::io::Errno;
 
 use super::caller::Sender;
@@ -50,6 +49,30 @@ struct Found {
     entry: allmend_fs::Entry,
     /// For a caller that is retrying.
     handle: Option<Handle>,
+    /// How often names had been doubted when this one was read, if it may be trusted.
+    doubts: Option<u64>,
+}
+
+/// Which inode a lookup is to give for what it has found.
+#[derive(Default)]
+struct Choice {
+    is_private: bool,
+    /// Whether a directory that the kernel has elsewhere may be brought here, once that has been asked.
+    may_fetch: Option<bool>,
+    /// The directory's moves meanwhile, which have found no inode to put right.
+    missed: Vec<Place>,
+}
+
+/// Where the inode in a reply comes from.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    /// It has this name, or is new.
+    Here,
+    Private,
+    /// It has had another name, and the node's own walk has come for it.
+    Offered,
+    /// The same for a program's.
+    Fetched,
 }
 
 /// Whether `inode` is a file's placeholder that still has another caller for its owner. The true owner would be refused.
@@ -92,25 +115,58 @@ impl Adapter {
         name: &Name,
         request: &Request,
     ) -> Result<(Entry, Sighting, FileKind), Errno> {
-        let (sender, is_retrying) = (self.sender(request), self.retries.is_retrying(request));
-        let obstacle = self.retries.obstacle(request, name);
-        let (thread, mut finds, mut may_fetch) = (request.header.thread, 0, None);
-        let mut minds_owner = None;
-        let (mut source, mut compared) = (self.source_before(name, request), Vec::new());
-        // A move that is announced before its directory has an inode finds nothing to put right.
-        let (Found { mut entry, handle }, is_private, missed) = loop {
+        let thread = request.header.thread;
+        let (Found { mut entry, handle, doubts }, choice) = self.find_for_good(parent, name, request).await?;
+        let (inode, origin) = self.choose_inode(name, &entry, choice, request);
+        let has_moved = matches!(origin, Origin::Offered | Origin::Fetched);
+        // While the kernel trusts a directory's attributes it walks `..` unasked.
+        if let Some(attr) = entry.attr.as_mut().filter(|attr| attr.kind == FileKind::Directory)
+            && (has_moved || attr.parent != parent.file.id)
+        {
+            attr.valid_until = Instant::ZERO;
+        }
+        if let Some(handle) = handle {
+            self.hold(request, inode.id, handle);
+        }
+        if origin == Origin::Fetched {
+            failpoint("fuse.lookup.fetched").await;
+        }
+        let attributes = match &entry.attr {
+            None => self.cache.tell_nothing(&inode, thread),
+            Some(attr) => self.cache.tell_found(&inode, attr, thread).await,
+        };
+        if entry.kind == FileKind::Directory {
+            self.note_directory(&inode, origin, (parent, name), thread);
+        }
+        let is_current = origin == Origin::Here && doubts == Some(self.cache.doubts.count.get());
+        let dentry = is_current.then(|| self.timeout_for_name((parent, name), (&inode, &entry), request));
+        let sighting = if origin == Origin::Private { Sighting::Private } else { Sighting::Shared(inode.id) };
+        Ok((Entry::new(inode.id, attributes).trusted_for(dentry.flatten()), sighting, entry.kind))
+    }
+
+    /// Finds `name` again and again, until nothing that the answer needs has had to be waited for since.
+    async fn find_for_good(
+        &self,
+        parent: &Inode,
+        name: &Name,
+        request: &Request,
+    ) -> Result<(Found, Choice), Errno> {
+        let (sender, obstacle) = (self.sender(request), self.retries.obstacle(request, name));
+        let mut need = if self.retries.is_retrying(request) { Need::Handle } else { Need::Name };
+        let (mut sources, mut compared) = (self.sources_before(name, request), Vec::new());
+        let (mut choice, mut finds, mut has_met_guess) = (Choice::default(), 0, false);
+        loop {
             let heard = self.moves.heard();
-            let need = match (is_retrying, minds_owner) {
-                (true, _) => Need::Handle,
-                (false, Some(true)) => Need::Owner,
-                (false, _) => Need::Name,
-            };
             let found = match self.find(parent, name, &sender, need, obstacle).await {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
                 found => found?,
             };
-            if minds_owner.is_none() && self.would_meet_guess(name, &found.entry, &sender) {
-                minds_owner = Some(Box::pin(self.is_judged_by_owner(name, thread)).await);
+            let file = found.entry.file;
+            if !has_met_guess && self.would_meet_guess(name, &found.entry, &sender) {
+                has_met_guess = true;
+                if Box::pin(self.is_judged_by_owner(name, sender.thread())).await && need == Need::Name {
+                    need = Need::Owner;
+                }
                 continue;
             }
             if self.interrupts.is_abandoned(request) {
@@ -118,71 +174,93 @@ impl Adapter {
                 return Err(Errno::INTR);
             }
             // What is found again was there together with the source.
-            if let Some(before) = source.as_ref().filter(|_| !compared.contains(&found.entry.file)) {
-                compared.push(found.entry.file);
-                let matters = Box::pin(self.expect_source(before, (name, found.entry.file), request)).await?;
-                source.take_if(|_| !matters || compared.len() == FINDS_MAX);
+            let doubtful = sources.iter().flat_map(|sources| self.doubtful_sources(sources, &found.entry));
+            let doubtful = Vec::from_iter(doubtful.filter(|_| !compared.contains(&file)));
+            if !doubtful.is_empty() {
+                compared.push(file);
+                let matters = Box::pin(self.expect_source(&doubtful, (name, file), request)).await?;
+                sources.take_if(|_| !matters || compared.len() == FINDS_MAX);
                 continue;
             }
             if found.entry.kind != FileKind::Directory {
-                break (found, false, Vec::new());
+                return Ok((found, Choice::default()));
             }
-            failpoint("fuse.lookup.found").await;
-            let is_private = self.retries.wants_private(request, name)
-                && !Box::pin(self.is_kept_from(&sender, parent.file.id, found.entry.file)).await;
-            if may_fetch.is_none()
-                && !is_private
-                && let Some(stray) = self.stray_for(name, found.entry.file)
-            {
-                may_fetch = Some(Box::pin(self.may_fetch(&stray, name, request)).await);
+            if Box::pin(self.choose_for_directory(&mut choice, (parent, name), file, request)).await {
                 continue;
             }
             finds += 1;
-            match self.moves.since(heard, found.entry.file) {
-                Some(missed) if missed.is_empty() || finds >= FINDS_MAX => break (found, is_private, missed),
+            match self.moves.since(heard, file) {
+                Some(missed) if missed.is_empty() || finds >= FINDS_MAX => {
+                    return Ok((found, Choice { missed, ..choice }));
+                }
                 _ => reached("a directory was moved while it was being looked up"),
             }
-        };
-        let offered = self.following.offer(thread, name, entry.file);
-        let is_offered = offered.is_some();
-        let fetched = offered.or_else(|| {
-            may_fetch.filter(|may| *may && !is_private).and_then(|_| self.stray_for(name, entry.file))
-        });
-        let is_fetched = fetched.is_some() && !is_offered;
-        // While the kernel trusts a directory's attributes it walks `..` unasked.
-        if let Some(attr) = entry.attr.as_mut().filter(|attr| attr.kind == FileKind::Directory)
-            && (fetched.is_some() || attr.parent != parent.file.id)
-        {
-            attr.valid_until = Instant::ZERO;
         }
-        let inode = match fetched {
-            Some(fetched) => {
-                self.cache.inodes.borrow().repeat(&fetched);
-                fetched
+    }
+
+    /// Adds to `choice` what concerns the directory `dir`. True if that has taken a wait, after which it may be elsewhere.
+    async fn choose_for_directory(
+        &self,
+        choice: &mut Choice,
+        (parent, name): (&Inode, &Name),
+        dir: FileId,
+        request: &Request,
+    ) -> bool {
+        failpoint("fuse.lookup.found").await;
+        choice.is_private = self.retries.wants_private(request, name)
+            && !self.is_kept_from(&self.sender(request), parent.file.id, dir).await;
+        let is_open = choice.may_fetch.is_none() && !choice.is_private;
+        let Some(stray) = is_open.then(|| self.stray_for(name, dir)).flatten() else { return false };
+        choice.may_fetch = Some(self.may_fetch(&stray, name, request).await);
+        true
+    }
+
+    /// The inode for a reply, which is counted.
+    fn choose_inode(
+        &self,
+        name: &Name,
+        found: &allmend_fs::Entry,
+        Choice { is_private, may_fetch, missed }: Choice,
+        request: &Request,
+    ) -> (Rc<Inode>, Origin) {
+        let offered = self.following.offer(request.header.thread, name, found.file);
+        let fetched = || {
+            let stray =
+                (may_fetch == Some(true) && !is_private).then(|| self.stray_for(name, found.file))??;
+            // Its dentry would bring a timeout along.
+            (!stray.trust.is_live()).then_some((stray, Origin::Fetched))
+        };
+        let chosen = match offered.map(|inode| (inode, Origin::Offered)).or_else(fetched) {
+            Some((inode, origin)) => {
+                self.cache.inodes.borrow().repeat(&inode);
+                (inode, origin)
             }
-            None => self.inode_for(name, &entry, request, is_private),
+            None => {
+                let origin = if is_private { Origin::Private } else { Origin::Here };
+                (self.inode_for(name, found, request, is_private), origin)
+            }
         };
         missed.into_iter().for_each(|place| self.check_place(place.dir, Some(place)));
-        if let Some(handle) = handle {
-            self.hold(request, inode.id, handle);
+        chosen
+    }
+
+    /// Notes a reply that gives the directory `inode` to `thread`, and that must follow at once.
+    fn note_directory(
+        &self,
+        inode: &Rc<Inode>,
+        origin: Origin,
+        (parent, name): (&Inode, &Name),
+        thread: u32,
+    ) {
+        match origin {
+            Origin::Offered | Origin::Private => {}
+            Origin::Here if inode.has_name(name) => {
+                inode.finders.add(self.cache.receipts.expect(thread));
+                count(&inode.times_found);
+            }
+            // Any directory may have been followed to another name while its attributes were waited for.
+            Origin::Here | Origin::Fetched => self.note_fetch(inode, name, parent.file.id, thread),
         }
-        if is_fetched {
-            failpoint("fuse.lookup.fetched").await;
-        }
-        let attributes = match &entry.attr {
-            None => self.cache.tell_nothing(&inode, request.header.thread),
-            Some(attr) => self.cache.tell_found(&inode, attr, request.header.thread).await,
-        };
-        // That may have waited, and any directory may have been followed to another name meanwhile.
-        let is_usual_directory = entry.kind == FileKind::Directory && !is_offered && !is_private;
-        if is_fetched || is_usual_directory && inode.name().as_ref() != Some(name) {
-            self.note_fetch(&inode, name, parent.file.id, thread);
-        } else if is_usual_directory {
-            inode.finders.add(self.cache.receipts.expect(thread));
-            count(&inode.times_found);
-        }
-        let sighting = if is_private { Sighting::Private } else { Sighting::Shared(inode.id) };
-        Ok((Entry::new(inode.id, attributes), sighting, entry.kind))
     }
 
     /// Whether `sender` lacks the right to take `victim` out of `dir`. A private inode costs the directory its dentry,
@@ -203,6 +281,7 @@ impl Adapter {
         let (holds, mut vanished) = (need == Need::Handle, None);
         loop {
             let entry = self.fs.lookup_for(parent.file.id, &name.1, sender).await.map_err(in_directory)?;
+            let doubts = entry.map(|_| self.cache.doubts.count.get());
             let entry = entry.or(if_absent.take()).ok_or(Errno::NOENT)?;
             let is_known = || self.cache.inodes.borrow().find(name, entry.file).is_some();
             let is_enough = match entry.kind {
@@ -217,7 +296,7 @@ impl Adapter {
                     None => Box::pin(self.if_given_away(name, entry.file, sender)).await,
                     attr => attr,
                 };
-                return Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle: None });
+                return Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle: None, doubts });
             }
             if need == Need::Owner {
                 failpoint("fuse.lookup.before_owner").await;
@@ -291,7 +370,7 @@ impl Adapter {
         let (file, kind) = found.ok().flatten().ok_or(Errno::IO)?;
         let kind = if kind == FileKind::Directory { kind } else { FileKind::Regular };
         let entry = allmend_fs::Entry { file, kind, attr: None, valid_until: Instant::ZERO };
-        Ok(Found { entry, handle: None })
+        Ok(Found { entry, handle: None, doubts: None })
     }
 
     /// Adds to `entry` what takes a further wait. The lock may be recalled meanwhile, so nothing has any validity.
@@ -304,7 +383,7 @@ impl Adapter {
             _ => (None, Some(self.fs.getattr(entry.file).await?)),
         };
         let attr = attr.map(|attr| Attr { valid_until: Instant::ZERO, ..attr });
-        Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle })
+        Ok(Found { entry: allmend_fs::Entry { attr, ..entry }, handle, doubts: None })
     }
 
     /// Whether `sender` would be given a placeholder that has another caller for its owner, and no better attributes.

@@ -335,6 +335,7 @@ impl Adapter {
     /// which it can do once, and `mkdir` cannot. A rename would take two names with one inode for done.
     pub(super) async fn may_fetch(&self, stray: &Rc<Inode>, name: &Name, request: &Request) -> bool {
         let thread = request.header.thread;
+        self.cache.expire_name(stray).await;
         if self.following.is_walking(thread) {
             return true;
         }

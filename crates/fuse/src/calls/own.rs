@@ -49,6 +49,9 @@ impl Adapter {
                 if is_stat {
                     failpoint("fuse.own_stat.arrived").await;
                 }
+                if is_stat && let Some((attributes, timeout)) = self.cache.tell_to_end(inode) {
+                    return Ok(to_ourselves(inode, attributes, timeout));
+                }
                 let is_regular = inode.attributes.told().mode & libc::S_IFMT == libc::S_IFREG;
                 let (attributes, timeout) = match is_stat {
                     true if is_regular && self.cache.is_in_use(inode) && !inode.lacks_only_rights() => {

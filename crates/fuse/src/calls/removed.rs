@@ -102,18 +102,23 @@ impl Adapter {
             };
         }
         // Nobody knows its mode any more, but a walk that starts in it would find no name there and could make none.
-        if parent.is_none()
-            && !self.sightings.has_found(thread, dir.id)
-            && self.cache.kernel.is_checking(thread).await
-        {
+        // And the kernel has not marked it dead, and would say `EINVAL` if its dentry is below the source (`lock_rename`).
+        // One that the call has found by its name may have a successor.
+        if self.sightings.has_found(thread, dir.id) {
+            return Ok(());
+        }
+        let is_rename = matches!(purpose, Purpose::Rename { .. });
+        if !(is_rename || parent.is_none() && self.cache.kernel.is_checking(thread).await) {
+            return Ok(());
+        }
+        if !dir.trust.was_live_after(self.retries.since(request).unwrap_or(Instant::ZERO)) {
             return Err(Errno::NOENT);
         }
-        // The kernel has not marked it dead, and would say `EINVAL` if its dentry is below the source (`lock_rename`).
-        // One that is itself the source may have a successor.
-        match matches!(purpose, Purpose::Rename { .. }) && !self.sightings.has_found(thread, dir.id) {
-            true => Err(Errno::NOENT),
-            false => Ok(()),
+        // It may have found it without a lookup. A second try cannot.
+        if self.cache.expire_name(dir).await || !self.retries.is_retrying(request) {
+            return Err(Errno::STALE);
         }
+        Err(Errno::NOENT)
     }
 
     /// Whether a directory that a second try has just found by its name has been removed, and left that name empty.

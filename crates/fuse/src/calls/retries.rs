@@ -95,6 +95,11 @@ impl Retries {
         threads.get(&thread).is_some_and(|retry| thread != 0 || retry.since.elapsed() < UNSEEN_RETRY_MAX)
     }
 
+    /// When the sender of `request` was last sent back, if it is retrying.
+    pub fn since(&self, request: &Request) -> Option<Instant> {
+        self.is_retrying(request).then(|| self.threads.borrow()[&request.header.thread].since)
+    }
+
     /// Whether a directory that the sender of `request` finds under `name` is to get a private inode.
     pub fn wants_private(&self, request: &Request, name: &Name) -> bool {
         let is_for = |target: &Target| {

@@ -2,7 +2,7 @@
 //!
 //! The request for a removal or a rename carries only names. But the kernel then moves the dentries that *it* has
 //! found under them, and marks dead the directory that it believes has gone, whatever another node has done since.
-//! No dentry has a timeout, so the calling thread has just looked each name up itself, with the directory locked.
+//! Unless a name is [`trusted`](super::trusted), the calling thread has just looked it up itself, with the directory locked.
 //! Its last two lookups therefore say exactly which inodes the kernel means.
 
 use std::cell::{Cell, RefCell};
@@ -41,6 +41,8 @@ struct Thread {
     turn: u64,
     /// Two different names, the later first.
     names: [Option<(Name, Sighting)>; 2],
+    /// The same count at the earlier of those.
+    turn_before: u64,
     /// How many of those it has looked up since its last request of another kind.
     run: usize,
     /// The symbolic links that it has found, the latest first.
@@ -48,14 +50,20 @@ struct Thread {
 }
 
 impl Sightings {
+    /// The count of all lookups so far.
+    pub fn turn(&self) -> u64 {
+        self.lookups.get()
+    }
+
     pub fn note(&self, thread: u32, name: Name, sighting: Sighting) {
         let mut threads = self.threads.borrow_mut();
         make_room(&mut threads, |thread| thread.turn);
         self.lookups.update(|count| count + 1);
-        let Thread { turn, names, run, .. } = threads.entry(thread).or_default();
+        let Thread { turn, turn_before, names, run, .. } = threads.entry(thread).or_default();
         let is_another = names[0].as_ref().is_some_and(|(last, _)| *last != name);
         if is_another {
             names.swap(0, 1);
+            *turn_before = *turn;
         }
         *run = (*run + usize::from(is_another)).clamp(1, names.len());
         (*turn, names[0]) = (self.lookups.get(), Some((name, sighting)));
@@ -66,15 +74,20 @@ impl Sightings {
         self.threads.borrow_mut().entry(thread).and_modify(|seen| seen.run = 0);
     }
 
-    /// What `thread` has found just before it came to `name`, with only lookups since, and whether it has asked for
-    /// `name` once already.
-    pub fn just_before(&self, thread: u32, name: &Name) -> Option<(Name, NodeId, bool)> {
+    /// Whether the last request of `thread` was a lookup of `name` too.
+    pub fn is_repeating(&self, thread: u32, name: &Name) -> bool {
+        let is_it =
+            |seen: &Thread| seen.run > 0 && seen.names[0].as_ref().is_some_and(|(last, _)| last == name);
+        self.threads.borrow().get(&thread).is_some_and(is_it)
+    }
+
+    /// What `thread` has found just before it came to `name`, with only lookups since.
+    pub fn just_before(&self, thread: u32, name: &Name) -> Option<(Name, NodeId)> {
         let threads = self.threads.borrow();
         let seen = threads.get(&thread).filter(|_| thread != 0)?;
-        let (index, (other, sighting)) =
-            seen.names[..seen.run].iter().flatten().enumerate().find(|(_, (other, _))| other != name)?;
+        let (other, sighting) = seen.names[..seen.run].iter().flatten().find(|(other, _)| other != name)?;
         let Sighting::Shared(inode) = sighting else { return None };
-        Some((other.clone(), *inode, index > 0))
+        Some((other.clone(), *inode))
     }
 
     /// Notes that `thread` has found a symbolic `link`. The kernel keeps targets, so no request need say that it follows one.
@@ -116,11 +129,12 @@ impl Sightings {
         self.threads.borrow_mut().remove(&thread);
     }
 
-    /// What `thread` has found under each of `names`, for the call that it is making. That is not known of the
+    /// What `thread` has last found under each of `names`, and in which [turn](Sightings::turn). That is not known of the
     /// threads outside our PID namespace, which all have the id 0.
-    pub fn take<const N: usize>(&self, thread: u32, names: [&Name; N]) -> [Option<Sighting>; N] {
+    pub fn take<const N: usize>(&self, thread: u32, names: [&Name; N]) -> [Option<(Sighting, u64)>; N] {
         let seen = self.threads.borrow_mut().remove(&thread).filter(|_| thread != 0).unwrap_or_default();
-        names.map(|name| seen.names.iter().flatten().find(|(other, _)| other == name).map(|(_, it)| *it))
+        let lookups = || seen.names.iter().flatten().zip([seen.turn, seen.turn_before]);
+        names.map(|name| lookups().find(|((other, _), _)| other == name).map(|((_, it), turn)| (*it, turn)))
     }
 }
 

@@ -16,6 +16,8 @@ pub enum Notification {
     /// Unhashes the dentry of a name in this directory, detaches what is mounted below it, and frees whatever is not in
     /// use there. It waits for the directory's `i_rwsem` (`fuse_reverse_inval_entry`).
     DropDentry(NodeId, Bytes),
+    /// The same, but from Linux 6.2 it only ends the dentry's timeout (`FUSE_EXPIRE_ONLY`).
+    ExpireDentry(NodeId, Bytes),
     /// Raises `i_size` to this, which must not be zero. It then waits for the last page's lock.
     ///
     /// No notification is meant for this. But `fuse_notify_store` raises the size before it copies a last byte,
@@ -35,9 +37,9 @@ impl Notification {
                 let body = InvalidateInodeOut { node: inode.0, offset: bytes.start as i64, len };
                 (abi::NOTIFY_INVALIDATE_INODE, body.as_bytes().to_vec())
             }
-            Self::DropDentry(directory, name) => {
-                let head =
-                    InvalidateEntryOut { directory: directory.0, name_len: name.len() as u32, flags: 0 };
+            Self::DropDentry(directory, name) | Self::ExpireDentry(directory, name) => {
+                let flags = matches!(self, Self::ExpireDentry(..)).into();
+                let head = InvalidateEntryOut { directory: directory.0, name_len: name.len() as u32, flags };
                 (abi::NOTIFY_INVALIDATE_ENTRY, [head.as_bytes(), name, &[0]].concat())
             }
             Self::RaiseSize(inode, size) => {

@@ -48,6 +48,10 @@ pub struct Timeout {
 impl Timeout {
     pub const NONE: Self = Self { length: Duration::ZERO, deadline: Instant::ZERO };
 
+    /// For what is taken back in another way. An hour does as well as for ever.
+    pub const FOR_GOOD: Self =
+        Self { length: Duration::from_secs(3600), deadline: Instant::from_nanos(u64::MAX) };
+
     /// The words that stand for `timeouts` in a reply, if they start no later than `start`.
     pub fn encode(timeouts: &[Self], start: Instant) -> ([u64; 3], usize) {
         let start = if planted(Bug::TimeoutOutlastsLease) { Instant::ZERO } else { start };
@@ -68,6 +72,11 @@ impl Entry {
     pub fn new(inode: NodeId, (attributes, timeout): (Attr, Timeout)) -> Self {
         let dentry = if planted(Bug::NameOutlivesChange) { timeout } else { Timeout::NONE };
         Self { identity: [inode.0, 0], timeouts: [dentry, timeout], attributes }
+    }
+
+    /// Gives the dentry this `timeout`, if there is one.
+    pub fn trusted_for(self, timeout: Option<Timeout>) -> Self {
+        Self { timeouts: [timeout.unwrap_or(self.timeouts[0]), self.timeouts[1]], ..self }
     }
 
     pub(crate) fn inode(&self) -> NodeId {

@@ -142,6 +142,18 @@ impl Kernel for Device {
         self.notifier.start(notification).boxed_local()
     }
 
+    fn timeout_rounding(&self) -> std::time::Duration {
+        self.timeouts.rounding
+    }
+
+    fn can_expire_names(&self) -> bool {
+        probe::handles_expire_names()
+    }
+
+    fn expire_names(&self, inodes: Vec<NodeId>) -> LocalBoxFuture<'static, bool> {
+        self.own_calls.expire_names(inodes).boxed_local()
+    }
+
     fn has_yet_to_raise(&self, inode: NodeId) -> bool {
         self.notifier.has_yet_to_raise(inode)
     }

@@ -15,7 +15,7 @@
 use std::cell::RefCell;
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
-use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
@@ -24,6 +24,7 @@ use allmend_fuse::{OWN_NAME_BYTES, Rights};
 use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
+use rustix::io::Errno;
 
 use crate::apart::{ClosedApart, apart};
 use crate::mountpoint::spare::clone_mount;
@@ -115,6 +116,17 @@ impl OwnCalls {
         });
         // A thread of the pool may be in its next `statx` by now, so nothing must be concluded of it.
         call.map(|(outer, inner)| inner.filter(|inner| *inner != outer).unwrap_or(0))
+    }
+
+    /// See [`Kernel::expire_names`](allmend_fuse::Kernel::expire_names).
+    pub fn expire_names(&self, inodes: Vec<NodeId>) -> impl Future<Output = bool> + use<> {
+        let expire = move |shared: &Shared| {
+            let place = open_to_read(&shared.any_file()?)?;
+            // An inode that the kernel does not have has no dentry either.
+            let is_expired = |inode| matches!(open_handle(&place, inode), Ok(_) | Err(Errno::STALE));
+            inodes.into_iter().all(is_expired).then_some(())
+        };
+        self.spawn(expire).map(|(_, outcome)| outcome.is_some())
     }
 
     /// Starts to read `bytes` into no memory at all. The result is whether each read got as far as to notice that.
@@ -241,10 +253,7 @@ impl Shared {
     fn reach_by(&self, inode: NodeId, may_look_up: bool) -> Option<Arc<OwnedFd>> {
         let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
         known.or_else(|| {
-            let root = self
-                .root()
-                .or_else(|| self.state().spare.upgrade()?.try_clone().ok())
-                .or_else(|| self.held_by_caller())?;
+            let root = self.any_file()?;
             if inode == NodeId::ROOT && inode_of(&root) == Some(inode) {
                 return Some(Arc::new(root));
             }
@@ -254,6 +263,13 @@ impl Shared {
             self.state().reached.insert(inode.0, Arc::downgrade(&file));
             Some(file)
         })
+    }
+
+    /// The root of the mount, or else any file of it, which does as well for a file handle.
+    fn any_file(&self) -> Option<OwnedFd> {
+        self.root()
+            .or_else(|| self.state().spare.upgrade()?.try_clone().ok())
+            .or_else(|| self.held_by_caller())
     }
 
     fn root(&self) -> Option<OwnedFd> {
@@ -268,17 +284,26 @@ impl Shared {
         (is_plain && Connection::of(&attr) == self.connection).then_some(root)
     }
 
-    /// Any file of the mount does as well as its root, for a file handle.
     fn held_by_caller(&self) -> Option<OwnedFd> {
-        self.files_of_callers("fd").chain(self.files_of_callers("map_files")).next()
+        let mapped = self.files_of_callers("map_files");
+        self.entered_by_callers().chain(self.files_of_callers("fd")).chain(mapped).next().or_else(|| {
+            // A container may have it mounted where the host no longer has.
+            let callers = self.state().callers.clone();
+            callers.into_iter().find_map(|it| self.root_seen_by(it))
+        })
     }
 
     /// An ordinary user may not open what is in `map_files`.
     fn open_in_caller(&self, inode: NodeId) -> Option<OwnedFd> {
+        self.files_of_callers("fd")
+            .chain(self.entered_by_callers())
+            .find(|file| inode_of(file) == Some(inode))
+    }
+
+    /// Their working directories, where those are on the mount.
+    fn entered_by_callers(&self) -> impl Iterator<Item = OwnedFd> {
         let callers = self.state().callers.clone();
-        let entered =
-            callers.into_iter().filter_map(|it| self.root_at(Path::new(&format!("/proc/{it}/cwd"))));
-        self.files_of_callers("fd").chain(entered).find(|file| inode_of(file) == Some(inode))
+        callers.into_iter().filter_map(|it| self.root_at(Path::new(&format!("/proc/{it}/cwd"))))
     }
 
     /// The files of the mount that are in this `list` of theirs in `/proc`.
@@ -290,8 +315,18 @@ impl Shared {
 
     /// The mount may have been moved, or bound elsewhere and then detached.
     fn root_elsewhere(&self) -> Option<OwnedFd> {
-        let table = MountTable::read().ok()?;
-        table.iter().filter(|mount| mount.is_of(self.connection)).find_map(|mount| self.root_at(&mount.dir()))
+        self.root_seen_by("self")
+    }
+
+    fn root_seen_by(&self, thread: impl std::fmt::Display) -> Option<OwnedFd> {
+        let table = MountTable::of(&thread).ok()?;
+        let seen = |dir: PathBuf| {
+            Path::new(&format!("/proc/{thread}/root")).join(dir.strip_prefix("/").unwrap_or(&dir))
+        };
+        table
+            .iter()
+            .filter(|mount| mount.is_of(self.connection))
+            .find_map(|mount| self.root_at(&seen(mount.dir())))
     }
 }
 
@@ -341,14 +376,19 @@ fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {
 
 /// It takes `CAP_DAC_READ_SEARCH`.
 fn by_handle(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
-    let root = open_to_read(root)?;
+    open_handle(open_to_read(root)?, inode).ok()
+}
+
+/// The same, for a `place` on the mount that is open to read. It allocates nothing.
+pub(super) fn open_handle(place: impl AsFd, inode: NodeId) -> Result<OwnedFd, Errno> {
     let mut handle = [12, HANDLE_TYPE, (inode.0 >> 32) as u32, inode.0 as u32, 0];
-    let how = libc::O_PATH | libc::O_CLOEXEC;
+    let (place, how) = (place.as_fd().as_raw_fd(), libc::O_PATH | libc::O_CLOEXEC);
     // SAFETY: `handle` is a whole `file_handle`, and outlives the call.
-    let fd =
-        unsafe { libc::syscall(libc::SYS_open_by_handle_at, root.as_raw_fd(), handle.as_mut_ptr(), how) };
-    // SAFETY: the call has just made that descriptor.
-    (fd >= 0).then(|| unsafe { OwnedFd::from_raw_fd(fd as i32) })
+    match unsafe { libc::syscall(libc::SYS_open_by_handle_at, place, handle.as_mut_ptr(), how) } {
+        // SAFETY: the call has just made that descriptor.
+        fd @ 0.. => Ok(unsafe { OwnedFd::from_raw_fd(fd as i32) }),
+        _ => Err(Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO)),
+    }
 }
 
 /// Anybody may ask for a file's handle.

@@ -7,6 +7,8 @@
 
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use allmend_fuse::agree;
 use allmend_fuse::protocol::abi::{
@@ -22,12 +24,23 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 use zerocopy::IntoBytes;
 
 use crate::device;
+use crate::device::own_calls::open_handle;
 use crate::mountpoint::{Kind, mount_nowhere};
 
 /// The version of FUSE in Linux 6.18, the first to tell a mount on a block device of `sync`.
 const MINOR_SYNCING_BLOCK_MOUNTS: u32 = 45;
 
 const FILE: NodeId = NodeId(2);
+
+/// A file whose name gets a timeout, and is used twice before its handle is opened and once after.
+const KEPT: NodeId = NodeId(3);
+
+static HANDLES_EXPIRE_NAMES: AtomicBool = AtomicBool::new(false);
+
+/// See [`Kernel::can_expire_names`](allmend_fuse::Kernel::can_expire_names). False until [`probe`] has seen it.
+pub fn handles_expire_names() -> bool {
+    HANDLES_EXPIRE_NAMES.load(Relaxed)
+}
 
 /// What the kernel has failed to do, by the child's exit status less one.
 const HABITS: [&str; 5] = [
@@ -91,6 +104,12 @@ fn try_habits(root: BorrowedFd<'_>) -> Result<i32, Errno> {
         sizes()?.1 == 2,
         read(&cached)? == *b"c\0",
     ];
+    // A kernel without this habit, or a user without the right, is only slower.
+    let find = || openat(root, c"kept", OFlags::PATH, Mode::empty());
+    let _held = (find()?, find()?);
+    if open_handle(&cached, KEPT).is_ok() {
+        find()?;
+    }
     Ok(habits.iter().position(|is_there| !is_there).map_or(0, |index| index as i32 + 2))
 }
 
@@ -98,7 +117,7 @@ fn try_habits(root: BorrowedFd<'_>) -> Result<i32, Errno> {
 fn serve(device: &OwnedFd) -> io::Result<Kind> {
     let mut kind = Kind::Plain;
     let attr = |size| Attr { ino: FILE.0, size, mode: libc::S_IFREG | 0o666, nlink: 1, ..Default::default() };
-    let (mut buffer, mut getattrs) = (vec![0; REQUEST_BYTES_MAX], 0);
+    let (mut buffer, mut getattrs, mut finds) = (vec![0; REQUEST_BYTES_MAX], 0, 0);
     loop {
         let mut request = match rustix::io::retry_on_intr(|| rustix::io::read(device, &mut buffer)) {
             Ok(len) => Request::parse(&buffer[..len]).ok_or(Errno::PROTO)?,
@@ -114,6 +133,13 @@ fn serve(device: &OwnedFd) -> io::Result<Kind> {
                 // Checks of rights would add to the requests that are counted here.
                 answer.flags &= !(abi::feature::POSIX_ACL as u32);
                 Ok(Reply::Data(answer.as_bytes().to_vec().into()))
+            }
+            Some(Opcode::Lookup) if request.take_name()? == b"kept"[..] => {
+                finds += 1;
+                HANDLES_EXPIRE_NAMES.store(finds == 2, Relaxed);
+                Ok(Reply::Entry(
+                    Entry::new(KEPT, (attr(1), Timeout::NONE)).trusted_for(Some(Timeout::FOR_GOOD)),
+                ))
             }
             Some(Opcode::Lookup) => Ok(Reply::Entry(Entry::new(FILE, (attr(1), Timeout::NONE)))),
             Some(Opcode::Open) => {

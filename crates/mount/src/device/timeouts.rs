@@ -41,7 +41,7 @@ pub struct Timeouts {
     timer: libc::timer_t,
     window_end: Cell<Instant>,
     /// The kernel rounds a timeout up to whole ticks, and honours it through the last one.
-    rounding: Duration,
+    pub rounding: Duration,
 }
 
 impl Timeouts {

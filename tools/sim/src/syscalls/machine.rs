@@ -10,7 +10,9 @@ use std::time::Duration;
 use allmend_env::sim::Host;
 use allmend_env::{self as env, Task, sleep};
 use allmend_fs::{FileId, Fs};
-use allmend_fuse::{Adapter, Credentials, NodeId, Notification, Purpose, Reply, Rights, Sight, Walk, Walker};
+use allmend_fuse::{
+    Adapter, Credentials, NodeId, Notification, Posted, Purpose, Reply, Rights, Sight, Walk, Walker, ending,
+};
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
 use allmend_kernel_model::{Call, Device, Kernel, Process, Release};
 use bytes::Bytes;
@@ -38,6 +40,8 @@ pub struct Machine {
     /// The threads that have made the node's own calls.
     own_threads: RefCell<BTreeSet<u32>>,
     own_stats: RefCell<BTreeSet<u32>>,
+    /// The directories that the watchdog knows of.
+    gates: RefCell<Vec<Weak<NodeId>>>,
 }
 
 impl Machine {
@@ -62,6 +66,7 @@ impl Machine {
             files: RefCell::new(BTreeMap::from([(ROOT, fs.root())])),
             own_threads: RefCell::default(),
             own_stats: RefCell::default(),
+            gates: RefCell::default(),
         });
         let device = machine.device.clone();
         env::at_process_exit(move || device.abort());
@@ -71,6 +76,9 @@ impl Machine {
         machine.adapter.get_or_init(|| Rc::downgrade(&adapter));
         env::spawn(serve(machine.device.clone(), adapter));
         host.spawn(machine.clone().keep_house());
+        let (lease, lease_end) = tokio::sync::watch::channel(fs.cluster().lease_end());
+        fs.cluster().on_lease_end(move |end, _| _ = lease.send(end));
+        host.spawn(machine.clone().close_gates(lease_end));
         machine
     }
 
@@ -132,6 +140,22 @@ impl Machine {
             match one_in(2) {
                 true => self.kernel.reclaim(pick(&[1, 3])),
                 false => self.kernel.write_back().await,
+            }
+        }
+    }
+
+    /// What the watchdog does to directories, whenever the lease ends.
+    async fn close_gates(self: Rc<Self>, mut lease_end: tokio::sync::watch::Receiver<env::Instant>) {
+        loop {
+            let end = *lease_end.borrow_and_update();
+            env::sleep_until(end).await;
+            if *lease_end.borrow() == end {
+                let gates =
+                    Vec::from_iter(self.gates.borrow().iter().filter_map(|it| it.upgrade().map(|it| *it)));
+                gates.into_iter().for_each(|dir| _ = allmend_fuse::Kernel::expire_attributes(&*self, dir));
+                if lease_end.changed().await.is_err() {
+                    return;
+                }
             }
         }
     }
@@ -226,6 +250,24 @@ impl allmend_fuse::Kernel for Machine {
         Box::pin(async move { Some((thread, async move { host.spawn(walk).await }.boxed_local())) })
     }
 
+    fn can_expire_names(&self) -> bool {
+        true
+    }
+
+    fn expire_names(&self, inodes: Vec<NodeId>) -> LocalBoxFuture<'static, bool> {
+        let nodeids = Vec::from_iter(inodes.iter().map(|inode| inode.0));
+        let call = self.own_call(async move |own| own.touch_handles(&nodeids).await);
+        call.map(|(_, outcome)| outcome.is_some()).boxed_local()
+    }
+
+    fn post_gate(&self, dir: NodeId) -> Option<Posted> {
+        let place = Rc::new(dir);
+        let mut gates = self.gates.borrow_mut();
+        gates.retain(|place| place.strong_count() > 0);
+        gates.push(Rc::downgrade(&place));
+        Some(Box::new(place))
+    }
+
     fn has_request(&self) -> bool {
         self.device.has_request()
     }
@@ -242,7 +284,8 @@ impl allmend_fuse::Kernel for Machine {
         let purpose = match self.kernel.call_of(thread) {
             Call::Stat | Call::Open => Purpose::Look { climbs: false },
             Call::Rename(flags) => {
-                Purpose::Rename { climbs: false, may_replace: flags != libc::RENAME_NOREPLACE, endings: None }
+                let endings = self.kernel.paths_of(thread).map(|paths| paths.map(|it| ending(it.as_bytes())));
+                Purpose::Rename { climbs: false, may_replace: flags != libc::RENAME_NOREPLACE, endings }
             }
             Call::Remove => Purpose::Remove { climbs: false },
             Call::Change => Purpose::Change { climbs: false },

@@ -68,13 +68,15 @@ pub(super) struct Access {
     pub names: KnownNames,
 }
 
-impl Accesses {
-    pub fn forget(&self, inode: BlockAddr) {
-        self.0.borrow_mut().remove(&inode);
-    }
-}
-
 impl Fs {
+    /// Forgets what rests on the access lock of `inode`.
+    pub(crate) fn forget_access(&self, inode: BlockAddr) {
+        let forgotten = self.directories.accesses.0.borrow_mut().remove(&inode);
+        if let Some((dirs, kernel)) = forgotten.zip(self.kernel_cache()) {
+            dirs.into_keys().for_each(|dir| kernel.access_ends(dir));
+        }
+    }
+
     /// Who may use `file`. This leaves an owned directory's lock where it is.
     pub async fn permissions(&self, file: FileId) -> Result<Permissions> {
         let at_once = self.shared_at_once(file).and_then(|locked| locked.known_permissions());
@@ -129,7 +131,7 @@ impl Fs {
             }
         }
         let access = self.take_lock(Lock::Access(file.block()).key(), Mode::Exclusive).await?;
-        self.directories.accesses.forget(file.block());
+        self.forget_access(file.block());
         Ok((self.exclusive(file).await?, Some(access)))
     }
 
@@ -143,7 +145,7 @@ impl Fs {
         let Some(guard) = self.locks.try_lock(Lock::Access(dir.block()).key(), Mode::Exclusive).await? else {
             return Ok(None);
         };
-        self.directories.accesses.forget(dir.block());
+        self.forget_access(dir.block());
         let is_awaited = self.directories.lanes.awaits(dir) || self.locks.pinned_elsewhere(&guard).await?;
         Ok((!is_awaited).then_some(guard))
     }

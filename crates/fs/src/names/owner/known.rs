@@ -13,7 +13,7 @@ use allmend_locks::Mode;
 
 use crate::inode::KnownNames;
 use crate::names::entries::Target;
-use crate::{Fs, Lock};
+use crate::{Fs, Lock, Permissions};
 
 impl Fs {
     /// What `name` stands for in a directory that another node owns, if a lock that is here vouches for it.
@@ -26,6 +26,17 @@ impl Fs {
             && self.locks.holds(Lock::File(target.file).key()) == Some(Mode::Exclusive);
         self.directories.routes.with(dir, |route| route.has_found_own = is_own && !target.is_directory());
         Some(target)
+    }
+
+    /// Whether a lock of `file` that is here vouches for it as `name` in `dir`.
+    pub fn vouches_for(&self, dir: FileId, name: &[u8], file: FileId) -> bool {
+        self.with_known_names(file, |names| names.has(dir, name)) == Some(true)
+    }
+
+    /// The permissions of `file`, if its lock is here, and they may be cached until that is recalled.
+    pub fn cacheable_permissions(&self, file: FileId) -> Option<Permissions> {
+        let locked = self.shared_at_once(file)?;
+        locked.known_permissions().filter(|_| env::now() < self.valid_until(&locked))
     }
 
     /// Notes what the owner of `dir` has said of `name`, to a question that was asked at that time.

@@ -184,7 +184,7 @@ impl Fs {
 
     /// Sees, in the background, that `dir` still has an owner if none has been heard from for long. A node that
     /// knows all the names that it uses would otherwise never find out, nor let its kernel cache them.
-    pub(super) fn check_route(&self, dir: FileId) {
+    pub fn check_route(&self, dir: FileId) {
         let is_due = |route: &mut Route| {
             let is_due = route.heard_at.max(route.checked_at).elapsed() > LULL;
             if is_due {

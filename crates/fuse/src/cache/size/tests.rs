@@ -498,7 +498,7 @@ fn attributes_do_not_pass_for_expired_while_the_thread_that_is_to_store_them_wai
     play(async |kernel, cache, inode| {
         kernel.is_starved.set(true);
         kernel.lacks_inode.set(true);
-        cache.grant(inode, now() + WAIT_MAX, 7);
+        cache.grant(inode, now() + WAIT_MAX, 7, true);
         let mut expire = std::pin::pin!(cache.expire_attributes(&inode.file));
         assert!(timeout(60 * WAIT_MAX, &mut expire).await.is_err());
         kernel.lacks_inode.set(false);

@@ -1,0 +1,189 @@
+//! For how long the kernel may check a directory by itself. Its attributes are the gate to its [`names`](super::names).
+//!
+//! 1. **A quiet directory's attributes last until the lease ends.** Any other's last for a moment, since a change has to wait
+//!    out a timeout that is running (`attributes`).
+//! 2. **Such a *long* timeout is ended before a change returns.** A notification would leave it running. So the node has the
+//!    old attributes stored once more, without one, by a `stat` of its own. If that fails, the timeout is waited out.
+//! 3. **The kernel keeps a directory's ACL.** It forgets that whenever it asks for the attributes (`fuse_perm_getattr`), so no
+//!    check goes by it for longer than by those.
+//! 4. **The watchdog takes both back when the lease ends.** The kernel shows an ACL without a check, and a thread that is slow
+//!    to run starts its timeout late.
+
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use allmend_env::{Bug, Instant, now, planted, reached, sleep_until, timeout};
+
+use super::attributes::MOMENT;
+use super::inodes::{File, Inode};
+use super::receipts::Receipts;
+use super::{Cache, count};
+use crate::kernel::Posted;
+use crate::protocol::abi::{Attr, NodeId};
+use crate::protocol::reply::Timeout;
+
+/// A directory is *quiet* once its attributes have stood for this long.
+const QUIET: Duration = Duration::from_millis(250);
+
+/// The same for one that has had a long timeout ended.
+const QUIET_AGAIN: Duration = Duration::from_secs(30);
+
+/// How long a change waits for the node's own `stat`, and how often that is tried if notifications cross it.
+const ENDING_MAX: Duration = Duration::from_millis(20);
+const ENDING_TRIES: usize = 3;
+
+/// The watchdog takes about a microsecond for each, out of the margin that follows a lease.
+const POSTED_MAX: usize = 8 << 10;
+
+/// What only a directory's inode has been granted.
+#[derive(Default)]
+pub struct Gate {
+    /// The replies that have given it a timeout, and when the last was sent.
+    grants: Receipts,
+    granted_at: Cell<Instant>,
+    /// Whether a long timeout has been granted since the last change, and whether one has ever been ended.
+    is_long: Cell<bool>,
+    was_long: Cell<bool>,
+    /// Held while the node ends one.
+    ending: tokio::sync::Mutex<()>,
+    /// Whether the node's own `stat` has been answered for that.
+    is_restored: Cell<bool>,
+    is_posted: Cell<bool>,
+}
+
+impl Gate {
+    pub fn is_ending(&self) -> bool {
+        self.ending.try_lock().is_err()
+    }
+
+    /// Lets the node's own `stat` take effect. The reply to any other would cross it.
+    pub async fn outlast_ending(&self) {
+        drop(self.ending.lock().await);
+    }
+
+    /// By how much its timeouts have started late at most, if that is known.
+    pub(super) fn lateness(&self) -> Option<Duration> {
+        Some(self.grants.in_since()?.saturating_duration_since(self.granted_at.get()))
+    }
+}
+
+/// What concerns the gates of the whole mount.
+#[derive(Default)]
+pub struct Gates {
+    /// The directories that the watchdog knows of, oldest first.
+    posted: RefCell<VecDeque<(NodeId, Posted)>>,
+    /// When the last timeout ends.
+    end: Cell<Instant>,
+}
+
+impl Cache {
+    /// The timeout for a reply to `thread` with the attributes of `dir`, which the file system allows until `valid_until`.
+    ///
+    /// Only a `GETATTR` gets a long one. The reply to a `LOOKUP` can make an inode anew, which no notification has reached.
+    pub(super) fn open_gate(
+        &self,
+        dir: &Inode,
+        valid_until: Instant,
+        thread: u32,
+        is_getattr: bool,
+    ) -> Timeout {
+        let (gate, rounding) = (dir.gate(), self.kernel.timeout_rounding());
+        if gate.is_ending() || dir.has_doubted_names() && !planted(Bug::GateOpensInDoubt) {
+            return Timeout::NONE;
+        }
+        let is_quiet = dir.attributes.has_stood_for(if gate.was_long.get() { QUIET_AGAIN } else { QUIET });
+        let is_long = is_getattr && is_quiet && self.kernel.can_expire_names() && self.post(dir);
+        let length = if is_long { valid_until.saturating_duration_since(now()) } else { MOMENT - rounding };
+        gate.is_long.update(|was| was || is_long);
+        gate.grants.add(self.receipts.expect(thread));
+        gate.granted_at.set(now());
+        dir.attributes.note_timeout(now() + length + rounding);
+        self.gates.end.update(|end| end.max(now() + length + rounding));
+        Timeout { length, deadline: valid_until }
+    }
+
+    /// Lets the kernel keep the ACL in a reply that follows at once, if it `is_current` and rests on a lock that is here.
+    pub fn keep_acl(&self, inode: &Inode, is_current: impl FnOnce() -> bool) -> bool {
+        let is_wanted = inode.file.id.is_directory() && self.kernel.can_expire_names();
+        // In this order, or a pause between the two would hide it from the watchdog.
+        let is_kept = is_wanted && inode.attributes.rights.have_stood() && self.post(inode) && is_current();
+        if is_kept {
+            inode.note_kept();
+        }
+        is_kept
+    }
+
+    /// Rule 4. False if there is no watchdog.
+    fn post(&self, dir: &Inode) -> bool {
+        if dir.gate().is_posted.get() {
+            return true;
+        }
+        let Some(place) = self.kernel.post_gate(dir.id) else { return false };
+        let mut posted = self.gates.posted.borrow_mut();
+        posted.push_back((dir.id, place));
+        if posted.len() > POSTED_MAX
+            && let Some((oldest, _place)) = posted.pop_front()
+            && let Some(oldest) = self.inode(oldest)
+        {
+            self.try_expire(&oldest);
+            oldest.gate().is_posted.set(false);
+        }
+        dir.gate().is_posted.set(true);
+        true
+    }
+
+    /// For a call that has changed the names in `dir`, and whose reply the kernel will get. That marks the times invalid by
+    /// itself (`fuse_dir_changed`), and from Linux 7.3 leaves the gate open. Only a reply that is on its way could undo it.
+    pub async fn expire_times(&self, dir: &Inode) {
+        if dir.file.has_aliases() || dir.gate().is_long.get() || !dir.gate().grants.are_in() {
+            self.expire_attributes(&dir.file).await;
+        }
+    }
+
+    /// Rule 2, once the attributes of `file` have been expired. Unless the old ones `are_true` still, it is waited out.
+    pub(super) async fn end_long_timeouts(&self, file: &File, are_true: bool) {
+        if file.id.is_directory() && file.any_inode(|dir| dir.gate().is_long.get()) {
+            for dir in file.inodes() {
+                Box::pin(self.end_long_timeout(&dir, are_true)).await;
+            }
+        }
+    }
+
+    async fn end_long_timeout(&self, dir: &Inode, are_true: bool) {
+        let (gate, state) = (dir.gate(), &dir.attributes);
+        let _ending = gate.ending.lock().await;
+        let is_needed = || are_true && gate.is_long.get() && state.outlasts_moment() && self.is_known(dir);
+        for _ in (0..ENDING_TRIES).take_while(|_| is_needed() && !dir.has_doubted_names()) {
+            reached("a long timeout was ended");
+            count(&self.counters.timeouts_ended);
+            gate.was_long.set(true);
+            gate.is_restored.set(false);
+            let expiries = state.expiries();
+            let has_returned = timeout(ENDING_MAX, self.kernel.stat(dir.id)).await.is_ok();
+            if !has_returned {
+                // Its reply must not be stored once the change has returned.
+                self.try_expire(dir);
+                break;
+            } else if state.expiries() == expiries {
+                gate.is_restored.get().then(|| state.forget_timeout());
+                break;
+            }
+        }
+        gate.is_long.set(false);
+    }
+
+    /// The attributes for the node's own `stat`, if that is to end a long timeout.
+    pub fn tell_to_end(&self, dir: &Inode) -> Option<(Attr, Timeout)> {
+        let is_wanted = dir.file.id.is_directory() && dir.gate().is_ending() && !dir.has_doubted_names();
+        is_wanted.then(|| {
+            dir.gate().is_restored.set(true);
+            (dir.attributes.told(), Timeout::NONE)
+        })
+    }
+
+    /// Waits until every gate has closed by itself. After `umount -f` the kernel takes no notification, but goes on using them.
+    pub async fn outlast_gates(&self) {
+        sleep_until(self.gates.end.get()).await;
+    }
+}
