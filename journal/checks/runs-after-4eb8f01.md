@@ -55,6 +55,7 @@ With `--syscalls`, seeds 108,000,000 to 108,129,999 ran on `0faaba7`, and 70,200
 | 108016483, 108055161, 108199547 | The checker's search runs out of time. | Undecided. |
 
 With `ALLMEND_SIM=stalls,hot,new`, seeds 3001501 and 3001744 failed shortly before `c84c7ab`: zeros beside a truncate, and a false `EPERM`.
+Neither could be made to fail again: both pass on `7b78c34`, `09dd2e4`, `e4198f4`, `6488afd` and `2f872a5`. The first resembles the model's fault above. With that mended, seeds 3,001,000 to 3,002,999 pass in that mode.
 
 ## Changes that had a second reader last
 
