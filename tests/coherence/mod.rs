@@ -11,6 +11,7 @@ mod moving;
 mod names;
 mod removing;
 mod renaming;
+mod responders;
 mod retrying;
 mod sharing;
 mod silent_kernel;

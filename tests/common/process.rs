@@ -118,6 +118,13 @@ impl Process {
         })
     }
 
+    /// How many of its threads have this name.
+    pub fn threads_named(&self, name: &str) -> usize {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid())).unwrap().flatten();
+        let names = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("comm")).ok());
+        names.filter(|found| found.trim_end() == name).count()
+    }
+
     pub fn resident_bytes(&self) -> u64 {
         self.0.resident_bytes().expect("it is running")
     }

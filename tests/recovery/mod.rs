@@ -19,6 +19,7 @@ mod recoverer;
 mod remount;
 mod rolling;
 mod steps;
+mod streams;
 mod threads;
 mod void_leases;
 mod walking;

@@ -12,11 +12,16 @@ use std::time::Duration;
 pub const IDLE_MAX: Duration = Duration::from_secs(2);
 const STACK_BYTES: usize = 512 << 10;
 
-/// How many threads of one kind are worth having: one for each two processors that this process may use, up to `most`.
-pub fn worth_having(most: usize) -> usize {
+/// How many processors this process may use.
+pub fn processors() -> usize {
     static PROCESSORS: LazyLock<usize> =
         LazyLock::new(|| std::thread::available_parallelism().map_or(1, usize::from));
-    if crate::is_simulated() { most } else { most.min(*PROCESSORS / 2) }
+    *PROCESSORS
+}
+
+/// How many threads of one kind are worth having: one for each two processors, up to `most`.
+pub fn worth_having(most: usize) -> usize {
+    if crate::is_simulated() { most } else { most.min(processors() / 2) }
 }
 
 /// Starts a thread. If it panics, the process aborts, as for a task.
@@ -39,7 +44,7 @@ pub fn start_event_loop(name: &str, work: impl AsyncFnOnce() + Send + 'static) -
     start(name, || _ = crate::task::new_runtime().map(|runtime| runtime.block_on(work())))
 }
 
-/// Threads that take short jobs from one line. No job may wait for another, or for the event loop.
+/// Threads that take jobs from one line. No job may wait for another.
 pub struct Crew {
     name: &'static str,
     threads_max: usize,
@@ -62,17 +67,22 @@ impl Crew {
 
     /// Has `job` run soon on one of the threads, or else runs it at once.
     pub fn run(&'static self, job: impl FnOnce() + Send + 'static) {
-        self.offer(job, true);
+        self.offer(job, true).unwrap_or_else(|job| job());
     }
 
     /// The same, but the job waits behind no other.
     pub fn run_at_once(&'static self, job: impl FnOnce() + Send + 'static) {
-        self.offer(job, false);
+        self.offer(job, false).unwrap_or_else(|job| job());
     }
 
-    fn offer(&'static self, job: impl FnOnce() + Send + 'static, may_wait: bool) {
+    /// Has a thread begin `job`, which may be long. False if there is none for it.
+    pub fn try_run(&'static self, job: impl FnOnce() + Send + 'static) -> bool {
+        self.offer(job, false).is_ok()
+    }
+
+    fn offer<F: FnOnce() + Send + 'static>(&'static self, job: F, may_wait: bool) -> Result<(), F> {
         if crate::is_simulated() {
-            return job();
+            return Err(job);
         }
         let mut line = self.line();
         let has_idle_thread = line.idle_threads > line.jobs.len();
@@ -81,14 +91,14 @@ impl Crew {
             && start(self.name, || self.work()).is_ok();
         line.threads += usize::from(has_new_thread);
         if !(has_idle_thread || has_new_thread || may_wait && line.threads > 0) {
-            drop(line);
-            return job();
+            return Err(job);
         }
         line.jobs.push_back(Box::new(job));
         drop(line);
         if has_idle_thread {
             self.arrival.notify_one();
         }
+        Ok(())
     }
 
     fn line(&self) -> MutexGuard<'_, Line> {

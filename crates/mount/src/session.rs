@@ -254,6 +254,7 @@ impl Session {
             adapter.leave_to_successor().await;
         }
         requests.abort();
+        device.end_responders();
         if matches!(ending, Ending::Succeeded(..)) {
             // It takes charge when this process has ended.
             std::mem::forget(watchdog);
@@ -302,6 +303,9 @@ async fn let_reads_through(watchdog: Option<&Watchdog>, device: &Device, fs: &Fs
 
 /// Reads requests and starts to answer each, until the file system is unmounted.
 async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
+    if adapter.allows_threads() {
+        device.allow_threads(adapter.offers());
+    }
     let (mut turn_end, mut polling) = (now() + TURN, Polling::new());
     loop {
         let request = {

@@ -10,13 +10,15 @@
 //! proves that the node's locks were still its own at that moment, which is all that one answer needs. The kernel may
 //! keep nothing of such an answer.
 
-use std::cell::{Cell, OnceCell};
+use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use allmend_env::{Bug, Instant, now, planted};
 use tokio::sync::Notify;
 
 use crate::Timing;
+
+type Observer = Box<dyn Fn(Instant)>;
 
 /// This node's own lease.
 #[derive(Default)]
@@ -34,8 +36,8 @@ pub(crate) struct Lease {
     /// Set once the node has stopped or is leaving. No heartbeat renews the lease after that.
     is_over: Cell<bool>,
     renewal: Notify,
-    /// Is told of each new end before anything can rely on it.
-    pub observer: OnceCell<Box<dyn Fn(Instant)>>,
+    /// Are told of each new end before anything can rely on it.
+    pub observers: RefCell<Vec<Observer>>,
 }
 
 /// Whether the lease may have been declared void (see `void`). Heartbeats go on meanwhile, but renew nothing.
@@ -118,7 +120,7 @@ impl Lease {
     }
 
     fn set_end(&self, end: Instant) {
-        self.observer.get().inspect(|tell| tell(end));
+        self.observers.borrow().iter().for_each(|tell| tell(end));
         self.end.set(end);
     }
 

@@ -103,6 +103,10 @@ pub enum Ended {
 }
 
 impl File {
+    pub fn has_unfinished_append(&self) -> bool {
+        self.pages.get().is_some_and(|pages| !pages.pieces.unfinished.borrow().is_empty())
+    }
+
     /// Notes that a program has been given some of its bytes.
     pub fn note_reader(&self) {
         if let Some(pages) = self.pages.get() {

@@ -45,13 +45,18 @@ impl Meters {
         if matches!(opcode, Opcode::Release | Opcode::Releasedir) {
             return;
         }
+        self.count_demand(uid, 1, bytes.into());
+    }
+
+    /// Counts requests of user `uid` without their times.
+    pub fn count_demand(&self, uid: u32, calls: u64, bytes: u64) {
         let mut users = self.users.borrow_mut();
         if users.len() > USERS_MAX {
             users.clear();
         }
         let demand = users.entry(uid).or_default();
-        demand.calls += 1;
-        demand.bytes += u64::from(bytes);
+        demand.calls += calls;
+        demand.bytes += bytes;
     }
 
     /// The buckets' bounds, and for each kind of request that has been seen, how many fell in each bucket.

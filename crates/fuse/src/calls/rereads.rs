@@ -111,9 +111,11 @@ impl Adapter {
             return Err(Errno::NOSYS);
         }
         let (PollIn { handle, events, .. }, thread) = (request.take()?, request.header.thread);
-        let rereads = &self.handle(handle)?.rereads;
+        let open = self.handle(handle)?;
+        let rereads = &open.rereads;
         if events == BEFORE_A_TRY {
             rereads.is_used_by_ring.set(true);
+            open.offer.take();
             let is_another = self.is_in_another_try(rereads, thread).await;
             rereads.with(thread, |reader| reader.begin_try(is_another));
         } else if events == BEFORE_ANOTHER {

@@ -35,7 +35,7 @@ impl Adapter {
         if self.cache.features.rereads_from_start && open.rereads.concern(file_flags) {
             return Box::pin(self.read_for_ring(&open.rereads, request.header.thread, asked, read)).await;
         }
-        read(offset, size).await
+        read(offset, size).await.inspect(|_| self.offer(handle, &open))
     }
 
     /// Reads past the page cache.
@@ -134,6 +134,7 @@ impl Adapter {
                 fill.finish();
                 if file.is_mapped() {
                     self.pins.may_be_mapped(file);
+                    self.offers.withdraw_all();
                 }
                 return Ok(Reply::Data(data));
             } else if is_read_ahead {

@@ -8,6 +8,7 @@
 use std::cell::{Cell, RefCell};
 use std::ops::{Deref, DerefMut};
 use std::rc::Rc;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::{io, ptr};
@@ -22,7 +23,7 @@ const PLACES: usize = OPEN_MAX;
 
 /// The node's side.
 pub struct Board {
-    notices: SharedMemory<Notices>,
+    notices: Arc<SharedMemory<Notices>>,
     /// For each [`List`].
     vacant: [RefCell<Vec<usize>>; LISTS],
     /// Whether a watchdog has been started.
@@ -65,7 +66,7 @@ pub struct Posted(Rc<Board>, List, usize);
 impl Board {
     pub fn new() -> io::Result<Rc<Self>> {
         // SAFETY: it consists of integers and a flag.
-        let notices = unsafe { SharedMemory::zeroed() }?;
+        let notices = Arc::new(unsafe { SharedMemory::zeroed() }?);
         Ok(Rc::new(Self { notices, vacant: Default::default(), is_watched: Cell::default() }))
     }
 
@@ -81,9 +82,13 @@ impl Board {
 
     /// Notes the number of a request that the node has read.
     pub fn note_request(&self, unique: u64) {
-        if unique > self.notices.last_request() {
-            self.notices.last_request.store(unique, Relaxed);
-        }
+        self.notices.last_request.fetch_max(unique, Relaxed);
+    }
+
+    /// The same, for other threads.
+    pub fn request_noter(&self) -> impl Fn(u64) + Send + Sync + use<> {
+        let notices = self.notices.clone();
+        move |unique| _ = notices.last_request.fetch_max(unique, Relaxed)
     }
 
     /// Says that another node may act on a call `until` then, which therefore must not fail sooner.
@@ -169,6 +174,11 @@ impl Notices {
 
 /// A `T` that is shared with the processes that are forked from now on.
 pub struct SharedMemory<T>(*mut T);
+
+// SAFETY: it owns its `T`, as a box does.
+unsafe impl<T: Send> Send for SharedMemory<T> {}
+// SAFETY: as above.
+unsafe impl<T: Sync> Sync for SharedMemory<T> {}
 
 impl<T: Sync> SharedMemory<T> {
     /// # Safety

@@ -6,12 +6,15 @@
 
 pub mod board;
 pub mod notifier;
+mod order;
 pub mod own_calls;
 pub mod probe;
 mod requests;
+mod responders;
 mod senders;
 pub mod timeouts;
 pub mod walker;
+mod workload;
 
 use std::io;
 use std::ops::Range;
@@ -24,7 +27,7 @@ use allmend_fuse::protocol::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use allmend_fuse::protocol::notification::Notification;
 use allmend_fuse::protocol::reply::Reply;
 use allmend_fuse::{
-    Buffer, Credentials, Kernel, Place, Posted, Purpose, Rights, Sight, Walker, Write, WriteCall,
+    Buffer, Credentials, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Walker, Write, WriteCall,
 };
 use bytes::Bytes;
 use futures::FutureExt;
@@ -41,7 +44,7 @@ use crate::device::board::{Board, List};
 use crate::device::notifier::Notifier;
 use crate::device::own_calls::OwnCalls;
 use crate::device::requests::Requests;
-use crate::device::senders::Senders;
+use crate::device::responders::Means;
 use crate::device::timeouts::Timeouts;
 use crate::mountpoint::{Connection, Mountpoint};
 use crate::threads::spawn_blocking;
@@ -53,7 +56,6 @@ const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 pub struct Device {
     fd: Arc<OwnedFd>,
     requests: Requests,
-    senders: Senders,
     timeouts: Timeouts,
     notifier: Notifier,
     procfs: Procfs,
@@ -75,7 +77,6 @@ impl Device {
         let own_calls = OwnCalls::new(mountpoint.path(), connection);
         Ok(Self {
             requests: Requests::new(fd.clone())?,
-            senders: Senders::default(),
             fd,
             timeouts: Timeouts::new()?,
             notifier,
@@ -107,10 +108,20 @@ impl Device {
         self.requests.try_receive().inspect(|request| self.note(request))
     }
 
+    /// Lets other threads send replies and read requests whenever that is worth it, and answer those among the `offers`.
+    pub fn allow_threads(&self, offers: &Arc<Offers>) {
+        let (device, note_request) = (self.fd.clone(), Arc::new(self.board.request_noter()));
+        self.requests.allow_threads(Means { device, offers: offers.clone(), note_request });
+    }
+
+    /// Has them read no more. Call it when [`Self::receive`] will not be called again.
+    pub fn end_responders(&self) {
+        self.requests.end_spell();
+    }
+
     fn note(&self, request: &[u8]) {
         if let Ok((header, _)) = abi::InHeader::read_from_prefix(request) {
-            self.board.note_request(header.unique);
-            self.senders.note_request(header.thread);
+            self.board.note_request(header.unique & !allmend_fuse::RESENT);
         }
     }
 }
@@ -124,7 +135,7 @@ impl AsFd for Device {
 impl Kernel for Device {
     fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
         if let Ok(Reply::Pieces(pieces)) = reply {
-            return self.senders.send(&self.fd, unique, pieces);
+            return senders::send(&self.fd, &self.requests, unique, pieces);
         }
         let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Reply::Empty).parts();
         let mut parts = [part(&[]), part(head), self.timeouts.publish(timeouts), part(first), part(second)];
@@ -159,7 +170,7 @@ impl Kernel for Device {
     }
 
     fn has_request(&self) -> bool {
-        events(&self.fd) == PollFlags::IN
+        self.requests.has_any()
     }
 
     fn keep_callers(&self, until: allmend_env::Instant) -> bool {

@@ -36,6 +36,7 @@ impl Adapter {
         let mut outcome = Err("some calls or write-backs do not end".to_owned());
         for patience in TRIES {
             succession.enter(Phase::HandingOver);
+            self.offers.withdraw_all();
             if timeout(patience, self.fall_quiet(succession)).await.is_ok() {
                 outcome = self.bequeath(succession).await.map_err(|error| error.to_string());
                 break;

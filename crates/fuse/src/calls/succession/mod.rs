@@ -147,6 +147,18 @@ impl Adapter {
         self.succession.get().is_some_and(|it| it.jobs.is_any_barred() || it.has_barred_descriptors.get())
     }
 
+    /// Whether other threads may have requests and replies in hand. Only the kernel could tell a successor of those.
+    pub fn allows_threads(&self) -> bool {
+        self.succession.get().is_none_or(|it| it.precautions.kernel_resends)
+    }
+
+    /// Whether reads of `file` need no admission, until it is next changed or the mount is handed over.
+    pub(super) fn may_skip_admission(&self, file: allmend_fs::FileId) -> bool {
+        self.succession.get().is_none_or(|it| {
+            it.phase.get() == Phase::Serving && !self.has_barred_jobs() && self.fs.unconfirmed(file).is_none()
+        })
+    }
+
     fn succession(&self) -> &Rc<Succession> {
         self.succession.get().expect("the tables are kept")
     }
