@@ -61,6 +61,9 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [running-a-studio](decisions/running-a-studio.md): damaged names, what `top` shows, times of birth, and the packages.
 - [fsck-walk](decisions/fsck-walk.md): a walk in sorted waves, with no table of inodes.
 - [fsck-repair](decisions/fsck-repair.md): three rebuilds, repeated, in place of a fix for each finding.
+- [fsck-in-bounded-memory](decisions/fsck-in-bounded-memory.md): sums as a sieve, before the walk that remembers.
+- [scrub](decisions/scrub.md): read with no lock, and again with one before reporting.
+- [quotas](decisions/quotas.md): a label in each inode, counters for each slot, and allowances.
 - [salvage](decisions/salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
 
 ### The kernel and the disk

@@ -51,6 +51,10 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "Changes on {{ $labels.instance }} wait for room in the journal."}
+      - alert: AllmendQuotaUsedUp
+        expr: increase(allmend_quota_refusals_total[10m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "Jobs on {{ $labels.instance }} are refused because a quota is used up."}
       - alert: AllmendSpaceShort
         expr: increase(allmend_space_shortages_total[10m]) > 0
         labels: {severity: warning}

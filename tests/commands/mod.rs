@@ -9,6 +9,7 @@ mod installing;
 mod measuring;
 mod mounting;
 mod other_target;
+mod quotas;
 mod scrub;
 mod status;
 mod torture;

@@ -181,11 +181,14 @@ fn promtool(farm: &Farm, arguments: &str) {
 fn promtool_accepts_the_metrics_and_every_alert_rests_on_one_and_has_advice() {
     let farm = with_metrics();
     farm.shell("mkdir 0/a 0/b 0/c");
+    farm.must(["quota", "set", farm.path(0, "a").to_str().unwrap(), "--bytes", "1.5M", "--files", "2k"]);
     let response = get(&farm.node(0), "/metrics");
     let (head, page) = response.split_once("\r\n\r\n").unwrap();
     assert!(head.starts_with("HTTP/1.1 200"), "{head}");
     assert!(page.contains("allmend_calls_total{call=\"mkdir\"} 3\n"), "{page}");
     assert!(page.contains("allmend_call_duration_seconds_count{call=\"mkdir\"} 3\n"), "{page}");
+    assert!(page.contains("allmend_quota_limit_bytes{path=\"/a\"} 1572864\n"), "{page}");
+    assert!(page.contains("allmend_quota_limit_files{path=\"/a\"} 2000\n"), "{page}");
     fs::write(farm.dir().join("page"), page).unwrap();
     promtool(&farm, &format!("check metrics < {}/page", farm.dir().display()));
     promtool(&farm, "check rules alerts.yml");

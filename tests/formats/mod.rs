@@ -11,6 +11,8 @@
 //! | `format-2-worn-half-repaired` | the mark of an unfinished repair |
 //! | `format-2-features` | `stated-leases` and a heartbeat's terms, `drain-marks` and a mark, `sector-bypass` and a bypass, `retired-blocks` and such a block |
 //! | `format-2-features-half-repaired` | those features with the mark of an unfinished repair |
+//! | `format-2-quotas` | `quotas`, and one on `shots` whose counters are in the journals; `racks` and `early-fences` |
+//! | `format-2-quotas-half-repaired` | those with the mark of an unfinished repair |
 //!
 //! When the format gains a feature, teach `freeze_a_volume` to use it, and add a volume:
 //!
@@ -187,6 +189,12 @@ fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
         }
         farm.mount(0);
         assert_eq!(farm.shell(LIST), fs::read_to_string(image.with_extension("txt")).unwrap(), "{image:?}");
+        if image.to_str().unwrap().contains("quotas") {
+            assert_eq!(
+                farm.shell("df --output=size,itotal,iused 0/shots | tail -1 | xargs"),
+                "51200 1000 2\n"
+            );
+        }
         farm.shell("cd 0; seq 9000 >>blocks; mv sparse shots/010; rm -r wide; seq 9000 >new");
         farm.finish();
     });
@@ -223,6 +231,7 @@ fn freeze_a_volume() {
 
     farm.shell(BEFORE_HOLES);
     farm.shell(POPULATE);
+    farm.must(["quota", "set", farm.path(0, "shots").to_str().unwrap(), "--bytes", "50M", "--files", "1000"]);
     fs::write(farm.path(0, "orphan"), contents(0, 5000)).unwrap();
     let orphan = File::open(farm.path(0, "orphan")).unwrap();
     fs::remove_file(farm.path(0, "orphan")).unwrap();

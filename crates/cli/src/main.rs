@@ -18,6 +18,7 @@ mod mount;
 mod mount_helper;
 mod mounts;
 mod process;
+mod quota;
 mod remount;
 mod scrub;
 mod size;
@@ -60,6 +61,7 @@ enum Command {
     Measure(Box<measure::Args>),
     Mkfs(mkfs::Args),
     Mount(mount::Args),
+    Quota(quota::Args),
     Scrub(scrub::Args),
     Status(status::Args),
     Top(top::Args),
@@ -82,6 +84,7 @@ impl Command {
             Command::Measure(args) => measure::run(*args),
             Command::Mkfs(args) => mkfs::run(args),
             Command::Mount(args) => mount::run(args),
+            Command::Quota(args) => quota::run(args),
             Command::Scrub(args) => scrub::run(args),
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),

@@ -13,6 +13,13 @@ pub fn all() -> Vec<(PathBuf, Url)> {
     ours.filter_map(|mount| Some((mount.dir(), mount.url().parse().ok()?))).collect()
 }
 
+/// Whether the mount that `path` lies in is one of ours.
+pub fn is_in_a_volume(path: &Path) -> std::io::Result<bool> {
+    let (path, table) = (path.canonicalize()?, MountTable::read()?);
+    let above = table.iter().filter(|mount| path.starts_with(mount.dir()));
+    Ok(above.max_by_key(|mount| mount.dir().components().count()).is_some_and(|mount| mount.is_ours()))
+}
+
 /// Whether the disk at `url` is mounted on `dir` and served, but the table spells that URL in another way.
 pub fn has_in_another_spelling(url: &str, dir: &Path) -> bool {
     let table = MountTable::read().unwrap_or_default();

@@ -121,7 +121,7 @@ fn recoveries_table(slots: &[SlotStatus]) -> Vec<String> {
 }
 
 /// A blank line and aligned columns, or nothing if there are no rows.
-fn table<const N: usize>(heading: [&str; N], rows: impl Iterator<Item = [String; N]>) -> Vec<String> {
+pub fn table<const N: usize>(heading: [&str; N], rows: impl Iterator<Item = [String; N]>) -> Vec<String> {
     let rows: Vec<_> = [heading.map(str::to_owned)].into_iter().chain(rows).collect();
     if rows.len() == 1 {
         return Vec::new();

@@ -46,6 +46,8 @@ pub enum BlockKind {
     Bitmap = 5,
     /// A page of a slot's ledger.
     Ledger = 6,
+    /// A page of a slot's quota counters.
+    Counters = 7,
 }
 
 /// Why bytes from the disk were not accepted.
@@ -106,7 +108,7 @@ impl Block {
             BlockKind::Inode => inode::verify(&block)?,
             BlockKind::Node => node::verify(block.node())?,
             BlockKind::Ledger => ledger::verify(&block)?,
-            BlockKind::Tombstone | BlockKind::Group | BlockKind::Bitmap => {}
+            BlockKind::Tombstone | BlockKind::Group | BlockKind::Bitmap | BlockKind::Counters => {}
         }
         Ok(block)
     }
@@ -150,7 +152,9 @@ impl Block {
     pub fn kind(&self) -> Option<BlockKind> {
         use BlockKind::*;
         let kind = self.header().kind.get();
-        [Inode, Node, Tombstone, Group, Bitmap, Ledger].into_iter().find(|known| *known as u16 == kind)
+        [Inode, Node, Tombstone, Group, Bitmap, Ledger, Counters]
+            .into_iter()
+            .find(|known| *known as u16 == kind)
     }
 
     /// Whether this is a block of `kind` under the lock of `owner`.

@@ -20,6 +20,9 @@ use crate::SuperblockError;
 /// Among the read-only features: `fsck --repair` has begun to change the volume, and has not ended.
 const UNFINISHED_REPAIR: U64 = U64::new(1);
 
+/// Among the read-only features: the root may point to a quota file. Without it, a mount need not look.
+const QUOTA_FILE: U64 = U64::new(4);
+
 /// Among the incompatible features: a repair has moved coordinating sectors (see `moved`).
 pub(crate) const MOVED_SECTORS: U64 = U64::new(1);
 
@@ -41,6 +44,8 @@ pub enum Feature {
     Racks,
     /// A heartbeat may state how soon its writer is to be fenced, and report on a sample of the members in a survey.
     EarlyFences,
+    /// Inodes may be labelled with a [quota](crate::quota), which every node then counts.
+    Quotas,
 }
 
 /// What there is to know of a [`Feature`].
@@ -65,6 +70,7 @@ impl Feature {
         Self::RetiredBlocks,
         Self::EarlyFences,
         Self::Racks,
+        Self::Quotas,
     ];
 
     /// Its name, its gain and its numbers.
@@ -91,6 +97,9 @@ impl Feature {
                 9,
                 "a sector that goes bad at the edge of a hole does not stop its file",
             ),
+            Self::Quotas => {
+                ("quotas", 16, 10, "`allmend quota set` can limit the space and the files of a tree")
+            }
             Self::Racks => {
                 ("racks", 13, 10, "a node or a rack that falls silent holds up no file that it never touched")
             }
@@ -147,6 +156,7 @@ impl Features {
         incompatible: U64::new(
             Self::OF_NEW_VOLUMES.incompatible.get() | MOVED_SECTORS.get() | MOVED_SUPERBLOCK.get(),
         ),
+        read_only: QUOTA_FILE,
         ..Self::OF_NEW_VOLUMES
     };
 
@@ -178,6 +188,17 @@ impl Features {
     pub fn activate(&mut self, feature: Feature) {
         assert!(self.is_announced(feature));
         self.compatible |= U64::new(feature.mask());
+    }
+
+    /// Whether a quota has ever been set, or was about to be.
+    pub fn may_have_quota_file(self) -> bool {
+        self.read_only & QUOTA_FILE != U64::ZERO
+    }
+
+    /// Comes before the quota file is made.
+    pub fn allow_quota_file(&mut self) {
+        assert!(self.is_active(Feature::Quotas));
+        self.read_only |= QUOTA_FILE;
     }
 
     /// Fails unless this program can make sense of a volume that has these features.

@@ -7,6 +7,7 @@ use zerocopy::little_endian::{I64, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::block::{view, view_mut};
+use crate::quota::Label;
 use crate::{Block, Damage, FileId, node};
 
 /// The largest size of a file.
@@ -58,8 +59,13 @@ pub struct Inode {
     pub fallback_key: U64,
     /// A hole that has been punched, and whose blocks are not all freed or zeroed yet.
     pub hole: Hole,
+    /// The quota that the file is charged to.
+    pub quota: Label,
+    /// For the top of a quota's tree, that quota.
+    pub inner_quota: Label,
     /// Room for later [`Features`](crate::Features). It is zeros in a new inode, and otherwise left as found.
-    spare: [u8; 79],
+    spare: [u8; 59],
+    pub(crate) quota_file: FileId,
 }
 
 // A new field takes its bytes from `spare`, so that the root of the tree stays where it is.
@@ -109,6 +115,8 @@ pub enum Flag {
     /// It is trimming because of a write-back, and had space set aside past its size. So the blocks there are made
     /// unwritten, and not freed. Without [`Flag::Trimming`] it means nothing.
     KeepsSpace = 128,
+    /// A quota is being added or removed, and some of the directory's entries may not have its new label yet.
+    Relabelling = 256,
 }
 
 impl Inode {

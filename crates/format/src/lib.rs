@@ -20,6 +20,7 @@ mod moved;
 pub mod node;
 mod plan;
 mod protocol;
+pub mod quota;
 pub mod record;
 pub mod remap;
 mod seal;

@@ -2,9 +2,11 @@
 
 use allmend_cluster::Channel;
 use allmend_format::FileId;
+use allmend_format::inode::Inode as Fields;
 use allmend_format::inode::PERMISSION_BITS;
 use futures::future::{OptionFuture, join};
 use serde::{Deserialize, Serialize};
+use zerocopy::FromBytes;
 use zerocopy::IntoBytes;
 
 use crate::data::{Consulted, Question};
@@ -80,6 +82,20 @@ impl Fs {
             return Ok((self.attr(&locked), Some(locked)));
         }
         Box::pin(self.provisionally(async |provisional| self.stat_slowly(provisional, file).await)).await
+    }
+
+    /// The fields of the inode of `file`. This leaves an owned directory's lock where it is.
+    pub(crate) async fn fields(&self, file: FileId) -> Result<Fields> {
+        let ask = async |provisional: &Provisional<'_>| match self.consult(provisional, file, &Stat).await? {
+            Consulted::Here(locked) => Ok(locked.fields()),
+            Consulted::There(bytes) => {
+                match told_attr(file, &bytes).and(Fields::read_from_bytes(&bytes).ok()) {
+                    Some(fields) => Ok(fields),
+                    None => Ok(self.shared(file).await?.fields()),
+                }
+            }
+        };
+        crate::silent::restart_if_void(async || self.provisionally(&ask).await).await
     }
 
     async fn stat_slowly(

@@ -1,6 +1,7 @@
 //! Why a call, a mount or a format fails.
 
-use allmend_format::{BlockAddr, Damage, PlanError, SuperblockError};
+use allmend_format::quota::{Amount, QuotaId};
+use allmend_format::{BlockAddr, Damage, Feature, PlanError, SuperblockError};
 
 /// What a call on the file system returns.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -47,6 +48,23 @@ pub enum Error {
     Interrupted,
     #[error("the volume is full")]
     NoSpace,
+    #[error("the quota is used up")]
+    OverQuota,
+    /// The call asks the other nodes for more and starts again, so no caller sees this.
+    #[error("this node's allowance is used up")]
+    NoAllowance { quota: QuotaId, need: Amount },
+    #[error("the two places have different quotas")]
+    OtherQuota,
+    #[error("the directory has no quota")]
+    NoQuota,
+    #[error("another quota is being added or removed")]
+    QuotaBusy,
+    #[error("the volume has as many quotas as it can")]
+    TooManyQuotas,
+    #[error("not every node could be told")]
+    NotPublished,
+    #[error("the volume lacks the feature {0}")]
+    FeatureOff(Feature),
     /// A transaction was refused, and its call makes room and starts again. No caller sees this.
     #[error("the ledger is too full")]
     Crowded(Lack),
@@ -108,11 +126,16 @@ impl Error {
             Self::TooManyLinks => libc::EMLINK,
             Self::TooLarge => libc::EFBIG,
             Self::PastEnd => libc::ENXIO,
-            Self::NoAttribute => libc::ENODATA,
+            Self::NoAttribute | Self::NoQuota => libc::ENODATA,
             Self::NoSpace | Self::Crowded(_) | Self::Disk(allmend_device::Error::NoSpace) => libc::ENOSPC,
             Self::TooManyAttributes => libc::E2BIG,
             // Programs such as `mv` then copy instead.
-            Self::TooDeep => libc::EXDEV,
+            Self::TooDeep | Self::OtherQuota => libc::EXDEV,
+            Self::OverQuota | Self::NoAllowance { .. } => libc::EDQUOT,
+            Self::QuotaBusy => libc::EBUSY,
+            Self::TooManyQuotas => libc::ERANGE,
+            Self::NotPublished => libc::EAGAIN,
+            Self::FeatureOff(_) => libc::ENOPKG,
             Self::TooManyLocks => libc::ENOLCK,
             Self::NoTrustee => libc::EBUSY,
             Self::Interrupted => libc::EINTR,

@@ -31,6 +31,8 @@ pub enum Lock {
     Growth,
     /// The turn to give space back to a thin disk (see `space::unmap`). Its holder waits for no other lock.
     Unmapping,
+    /// The turn to relabel a quota's tree (see `admin::quotas`). Nobody waits for it.
+    Relabelling,
     /// Nothing. A node pins it while its kernel has the directory with this inode (see `names::moves`), or has the
     /// program with it open for writing (see `data::running`).
     Presence(BlockAddr),
@@ -46,6 +48,7 @@ impl fmt::Display for Lock {
             Self::File(dir) if dir.is_directory() => write!(f, "directory inode {dir}"),
             Self::File(file) => write!(f, "file inode {file}"),
             Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
+            Self::Relabelling => write!(f, "counting the files of a quota"),
             Self::Growth => write!(f, "growing the volume"),
             Self::Unmapping => write!(f, "giving space back to the disk"),
             Self::Presence(inode) => write!(f, "the list of nodes that are present in inode {inode}"),
@@ -64,7 +67,7 @@ impl Lock {
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
             Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) | Self::Unmapping => None,
-            Self::Presence(_) | Self::Pages(_) => None,
+            Self::Relabelling | Self::Presence(_) | Self::Pages(_) => None,
         }
     }
 
@@ -85,6 +88,7 @@ impl Lock {
             9 => Self::Unmapping,
             10 => Self::Presence(BlockAddr(key.id)),
             20 => Self::Pages(BlockAddr(key.id)),
+            23 => Self::Relabelling,
             _ => return None,
         })
     }
@@ -106,6 +110,7 @@ impl Lock {
             Self::Shortage => plain(5, 0),
             Self::Group(group) => plain(6, group.0.into()),
             Self::Advisory(inode) => plain(7, inode.0),
+            Self::Relabelling => plain(23, 0),
             Self::Growth => plain(8, 0),
             Self::Unmapping => plain(9, 0),
             Self::Presence(inode) => plain(10, inode.0),

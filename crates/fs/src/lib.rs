@@ -11,7 +11,7 @@
 //! | Part | Folder | What it adds |
 //! |---|---|---|
 //! | `Volume` | `volume` | verified reads, questions to other nodes, turns for background work |
-//! | `Allocator` | `space` | free space and orphans |
+//! | `Allocator` | `space` | free space and orphans, and the allowances of `quota` |
 //! | `InodeCache` | `inode` | locked inodes, their trees, and transactions |
 //! | [`Fs`] | `data`, `names`, `advisory`, `admin` | the calls |
 //!
@@ -41,6 +41,7 @@ mod names;
 mod occupant;
 mod peers;
 mod permissions;
+mod quota;
 mod replay;
 mod silent;
 mod space;
@@ -61,7 +62,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 pub use acl::acl_of_mode;
-pub use admin::{FileAtRest, GroupAtRest, order_features, order_growth};
+pub use admin::{
+    FileAtRest, GroupAtRest, LimitChange, NewLimit, QuotaReport, Statfs, order_features, order_growth,
+};
 pub use advisory::{Bequest, Claim, LOCKS_PER_USER_MAX, Locker, TRUST_TIME};
 pub use allmend_format::inode::{FileKind, Time};
 pub use allmend_format::{FileId, Plan};

@@ -155,6 +155,7 @@ impl Fs {
         self.serve_freed_files();
         let guard = self.take_lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));
+        self.open_quotas().await?;
         self.open_ledger().await?;
         self.serve_reclaims();
         if self.disk.raw().capabilities().await.map_or(true, |it| it.unmap) {
@@ -173,6 +174,7 @@ impl Fs {
             env::spawn(self.allocator().sweep_orphans()),
             env::spawn(self.allocator().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),
+            env::spawn(self.clone().tend_quotas()),
             env::spawn(self.clone().catch_up_on_extensions()),
         ]);
         Ok(())

@@ -49,6 +49,12 @@ pub const READ: Channel = Channel(90);
 /// For a file's mapper: which extended attributes has it?
 pub const XATTR_NAMES: Channel = Channel(91);
 
+/// What do you use of these quotas, and how much more may you take?
+pub const QUOTA_POLL: Channel = Channel(145);
+
+/// Read the quota file again.
+pub const QUOTAS_CHANGED: Channel = Channel(146);
+
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 

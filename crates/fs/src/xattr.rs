@@ -4,8 +4,9 @@ use std::borrow::Cow;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use allmend_cluster::Channel;
-use allmend_format::FileId;
 use allmend_format::item::{NAME_BYTES_MAX, XATTR_BYTES_MAX, XATTR_PLACE_KEYS, XATTRS, xattr_keys};
+use allmend_format::quota::Amount;
+use allmend_format::{BLOCK_BYTES, FileId};
 
 use serde::{Deserialize, Serialize};
 
@@ -125,6 +126,11 @@ impl Fs {
                 (false, SetXattr::Replace) => return Err(Error::NoAttribute),
                 _ => {}
             }
+            // The attribute may need blocks. Without this, attributes alone could fill the volume.
+            edit.charge(Amount::of_blocks(
+                value.len() as u64 / BLOCK_BYTES as u64
+                    + u64::from(!matches!(name, acl::ACCESS | acl::DEFAULT)),
+            ))?;
             match name {
                 acl::ACCESS => {
                     if old.mode & libc::S_ISGID != 0 && !old.may_keep_set_gid(caller) {

@@ -9,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
 
 use allmend_format::inode::{FileKind, Flag};
+use allmend_format::quota::{Amount, QuotaId};
 use allmend_format::{Block, BlockAddr, BlockKind, Damage, FileId, Superblock};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashMap;
@@ -42,6 +43,9 @@ pub(crate) struct File {
     pub has_unfinished_hole: bool,
     /// Whether a ledger has it as an orphan.
     pub listed: bool,
+    /// The quota that it is charged to, and the one whose top it is.
+    pub quota: Option<QuotaId>,
+    pub inner_quota: Option<QuotaId>,
 }
 
 /// A directory entry, without its name.
@@ -71,6 +75,10 @@ pub(crate) struct Census {
     pub moving: BTreeMap<FileNumber, (FileId, u64)>,
     /// The fallbacks that count as gone, because their moves have happened: directory, key and file.
     pub superseded: BTreeSet<(FileNumber, u64, FileId)>,
+    /// The file that the root takes for the quota file.
+    pub quota_file: Option<FileNumber>,
+    /// What the inodes with each label own.
+    pub charged: BTreeMap<QuotaId, Amount>,
     /// Why the files that do not exist do not.
     pub missing: FxHashMap<FileNumber, Fault>,
     /// The files that a repair must rewrite.
@@ -99,6 +107,8 @@ impl Census {
                 trimming: false,
                 has_unfinished_hole: false,
                 listed: false,
+                quota: None,
+                inner_quota: None,
             });
             FileNumber(self.files.len() as u32 - 1)
         })
@@ -121,6 +131,11 @@ impl Census {
     /// Every file that something refers to.
     pub fn all(&self) -> impl Iterator<Item = (FileNumber, &File)> {
         (0..).map(FileNumber).zip(&self.files)
+    }
+
+    /// Whether `file` is the quota file, which has one link and needs no name for it.
+    pub fn is_quota_file(&self, file: FileNumber) -> bool {
+        self.quota_file == Some(file) && (self[file].kind, self[file].links) == (Some(FileKind::Regular), 1)
     }
 
     /// Records damage that rewriting `file` will mend.
@@ -176,6 +191,10 @@ impl Census {
         (file.kind, file.links) = (Some(inode.kind()), inode.links.get());
         file.trimming = inode.has(Flag::Trimming);
         file.has_unfinished_hole = inode.unfinished_hole().is_some();
+        (file.quota, file.inner_quota) = (inode.quota.get(), inode.inner_quota.get());
+        if let Some(id) = inode.quota.get() {
+            *self.charged.entry(id).or_default() += Amount::of(inode);
+        }
         if inode.kind() == FileKind::Directory {
             self.parents.insert(number, inode.parent);
         }
@@ -188,7 +207,9 @@ impl Census {
             self.moving.insert(number, (inode.partner, inode.fallback_key.get()));
             self.flawed.insert(number);
         }
-        if !is_root {
+        if is_root {
+            self.quota_file = inode.quota_file().map(|file| self.enrol(file));
+        } else {
             self.claims.push(Claim::new(block.addr().into(), Claimant::Metadata(number)));
         }
         Some(block)

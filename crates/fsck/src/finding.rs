@@ -65,6 +65,12 @@ pub enum Problem {
     Leaked,
     /// A group's header miscounts its bitmaps.
     GroupCount,
+    /// The file that records the quotas is missing, or makes no sense.
+    QuotaFile,
+    /// An inode names a quota that does not exist.
+    QuotaLabel,
+    /// A quota's counters are not what its files own.
+    QuotaCount,
     /// An earlier repair did not run to its end.
     UnfinishedRepair,
     /// A block of a file's data cannot be read. Only a scrub looks.

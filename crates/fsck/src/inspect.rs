@@ -11,6 +11,7 @@ use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::inode::{Flag, Time};
 use allmend_format::item::{CONTENT, DirEntry, Mapping, RECEIPTS, Receipt, XATTR_PLACE_KEYS};
 use allmend_format::ledger::Entry;
+use allmend_format::quota::{Amount, PAGE_QUOTAS, QuotaId};
 use allmend_format::record::Record;
 use allmend_format::{
     BLOCK_BYTES, Block, BlockAddr, BlockKind, Features, FileId, GroupId, SEAL_BYTES, Slot, Superblock,
@@ -157,6 +158,15 @@ fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
     if Layout::of(inode) == Layout::Entries {
         writeln!(out, "parent {:?}", inode.parent)?;
     }
+    if let Some(id) = inode.quota.get() {
+        writeln!(out, "charged to quota {id}")?;
+    }
+    if let Some(id) = inode.inner_quota.get() {
+        writeln!(out, "top of quota {id}")?;
+    }
+    if let Some(file) = inode.quota_file() {
+        writeln!(out, "quota file {file:?}")?;
+    }
     let time = |time: Time| format!("{}.{:09}", time.seconds(), time.nanos());
     let [born, accessed, modified, changed] =
         [inode.born, inode.accessed, inode.modified, inode.changed].map(time);
@@ -256,6 +266,12 @@ fn block(superblock: &Superblock, addr: BlockAddr, bytes: &[u8], out: &mut dyn W
         BlockKind::Bitmap => (block.bit_runs(0..BITMAP_BLOCKS, true))
             .try_for_each(|run| writeln!(out, "  bits {}-{} taken", run.start, run.end - 1)),
         BlockKind::Ledger => ledger(&block, out),
+        // The page does not say which of its slot's pages it is.
+        BlockKind::Counters => (QuotaId::all().take(PAGE_QUOTAS).map(|id| (id, block.counter(id))))
+            .filter(|(_, amount)| *amount != Amount::ZERO)
+            .try_for_each(|(id, it)| {
+                writeln!(out, "  counter {id}: {} blocks, {} files", it.blocks, it.files)
+            }),
     }
 }
 

@@ -23,6 +23,7 @@ mod moving;
 mod namespace;
 mod paths;
 mod piecemeal;
+mod quotas;
 mod repair;
 mod report;
 mod salvage;

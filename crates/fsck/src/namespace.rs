@@ -107,6 +107,9 @@ impl Namespace {
         };
         let holder = if number == FileNumber::ROOT { Some(number) } else { self.holder(number) };
         let Some(holder) = holder else {
+            if census.is_quota_file(number) {
+                return;
+            }
             if links > 0 || self.links(number) > 0 {
                 census.findings.note(Problem::Unreachable, census[number].id, "no directory names it");
                 self.lost.push(number);

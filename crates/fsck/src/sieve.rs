@@ -1,17 +1,19 @@
 //! A walk from the root that remembers only the files which need a closer look. Its memory does not grow with the rest.
 //!
 //! A file is *plain* if nothing can be wrong with it unless a sum shows that (see `fingerprint`): it is sound by
-//! itself, it is what its entry says, no work on it is unfinished, and it has no block in a suspect cell. A directory
+//! itself, it is what its entry says, no work on it is unfinished, it is no quota's top, and it has no block in a suspect cell. A directory
 //! must also have the parent that names it. Plain files are only added up. The others are *kept*, with the
 //! directories above them, and left to the census.
 //!
 //! It ends on any input: a plain directory is entered only from its parent, and a kept one only once.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use allmend_format::inode::{FileKind, Flag};
 use allmend_format::item::{CONTENT, DirEntry};
+use allmend_format::quota::{Amount, QuotaId};
 use allmend_format::{Block, BlockKind, Extent, FileId};
 use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
@@ -39,6 +41,8 @@ pub(crate) struct Sifted {
     pub files: Residue,
     pub directories: Residue,
     pub blocks: Residue,
+    /// The files and the blocks with each label.
+    pub charged: BTreeMap<QuotaId, [Residue; 2]>,
 }
 
 impl Sifted {
@@ -184,6 +188,7 @@ impl Sieve<'_> {
         let is_stray = inode.kind() != entry.kind
             || (entry.kind == FileKind::Directory && inode.parent != entry.directory);
         let is_settled = inode.links != 0
+            && inode.inner_quota.get().is_none()
             && ![Flag::Trimming, Flag::PreparedLink, Flag::Moving].into_iter().any(|flag| inode.has(flag));
         if !is_kept && !is_stray && is_settled {
             if self.add_up(&block, Residue::ONE).await? {
@@ -219,6 +224,11 @@ impl Sieve<'_> {
         let is_sound = contents.finish().is_empty();
         let sifted = &mut self.state.borrow_mut().sifted;
         sifted.files += weight;
+        if let Some(label) = block.inode().quota.get() {
+            let [files, blocks] = sifted.charged.entry(label).or_default();
+            *files += weight;
+            *blocks += weight * Residue::new(Amount::of(block.inode()).blocks as u64);
+        }
         sifted.directories += weight * Residue::new(is_directory.into());
         Ok(is_sound && is_clear && (!is_directory || u64::from(links) == 2 + subdirectories))
     }

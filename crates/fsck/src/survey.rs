@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use allmend_format::inode::FileKind;
+use allmend_format::quota::Amount;
 use allmend_format::{Block, BlockKind, Extent};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -12,6 +13,7 @@ use crate::claims::{Claimant, Contested};
 use crate::fingerprint::{Cells, Residue};
 use crate::ledgers::Totals;
 use crate::namespace::Namespace;
+use crate::quotas::Quotas;
 use crate::sieve::Sifted;
 use crate::volume::{READS_IN_FLIGHT, Volume, pieces};
 use crate::{Options, Problem, Result, Stage, Subject, Usage, bitmaps, ledgers};
@@ -25,6 +27,7 @@ pub(crate) struct Survey {
     pub namespace: Namespace,
     /// By file, and then by address.
     pub contested: Vec<Contested>,
+    pub quotas: Quotas,
     pub usage: Usage,
 }
 
@@ -84,6 +87,16 @@ impl Survey {
 
         let contested = census.settle_rivals();
         let namespace = Namespace::judge(&mut census);
+        for (label, [files, blocks]) in census.sifted.charged.clone() {
+            *census.charged.entry(label).or_default() +=
+                Amount { blocks: blocks.get() as i64, files: files.get() as i64 };
+        }
+        let quotas = Quotas::check(volume, &mut census, &namespace, &contested).await?;
+        // The labels of plain files have been taken on trust.
+        if census.sifted.charged.keys().any(|label| !quotas.is_counted(*label)) {
+            *cells = Cells::all_suspect();
+            return Ok(None);
+        }
         census.findings.absorb(comparison.findings);
         let usage = add_up(volume, &census);
         if totals != usage.totals() {
@@ -94,7 +107,7 @@ impl Survey {
             );
             census.findings.note(Problem::Totals, Subject::Volume, detail);
         }
-        Ok(Some(Self { census, namespace, contested, usage }))
+        Ok(Some(Self { census, namespace, contested, quotas, usage }))
     }
 }
 

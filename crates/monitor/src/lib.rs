@@ -10,6 +10,7 @@ mod latency;
 mod metrics;
 mod observer;
 mod picture;
+mod polled;
 mod report;
 mod screen;
 

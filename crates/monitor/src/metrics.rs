@@ -3,7 +3,8 @@
 //! Dashboards and alerts depend on these names, so they are listed here and not derived from the
 //! layers' own counters, which are free to change. A name that ends in `_total` is a counter.
 
-use serde_json::Value;
+use allmend_fs::QuotaReport;
+use serde_json::{Value, json};
 
 use crate::latency::{Histogram, Latencies};
 
@@ -23,6 +24,12 @@ const METRICS: &[(&str, &str, &str)] = &[
     ("cached_inodes", "/fs/cached_inodes", "Inodes in this node's cache."),
     ("orphans", "/fs/orphans", "Deleted files whose space this node has yet to free."),
     ("space_shortages_total", "/fs/call_ins", "Times that space was so short that all nodes were asked for their spare."),
+    ("quota_used_bytes{path}", "/quotas/bytes", "What each tree with a quota held a few seconds ago."),
+    ("quota_used_files{path}", "/quotas/files", "The same in files."),
+    ("quota_limit_bytes{path}", "/quotas/bytes_limit", "What it may hold, if that is limited."),
+    ("quota_limit_files{path}", "/quotas/files_limit", "The same in files."),
+    ("quota_refusals_total", "/fs/quota_refusals", "Requests that failed with EDQUOT."),
+    ("quota_polls_total", "/fs/quota_polls", "Times that this node asked all others what they use of a quota."),
 
     ("lock_hits_total", "/locks/hits", "Locks that were taken at once."),
     ("lock_waits_total", "/locks/waits", "Locks that had to be waited for."),
@@ -74,14 +81,34 @@ pub(crate) fn render(stats: &Value) -> String {
         lines.extend(heading(name, help));
         match stats.pointer(pointer) {
             Some(Value::Number(value)) => lines.push(format!("allmend_{name} {value}")),
-            Some(Value::Object(fields)) => lines.extend(
-                fields.iter().map(|(field, value)| format!("allmend_{name}{{{label}=\"{field}\"}} {value}")),
-            ),
+            Some(Value::Object(fields)) => {
+                lines.extend(fields.iter().map(|(field, value)| {
+                    format!("allmend_{name}{{{label}=\"{}\"}} {value}", escaped(field))
+                }))
+            }
             _ => {}
         }
     }
     lines.extend(latencies(&Latencies::of(stats)));
     lines.join("\n") + "\n"
+}
+
+/// The figures of `quotas`, each by path.
+pub(crate) fn of_quotas(quotas: &[QuotaReport]) -> Value {
+    let by_path = |figure: fn(&QuotaReport) -> Option<u64>| {
+        Value::from_iter(quotas.iter().filter_map(|quota| Some((quota.path.clone()?, figure(quota)?))))
+    };
+    json!({
+        "bytes": by_path(|quota| Some(quota.bytes())),
+        "files": by_path(|quota| Some(quota.files())),
+        "bytes_limit": by_path(QuotaReport::bytes_limit),
+        "files_limit": by_path(|quota| quota.limits.files),
+    })
+}
+
+/// As the value of a label.
+fn escaped(text: &str) -> String {
+    text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n")
 }
 
 fn latencies(Latencies { bounds_seconds, calls }: &Latencies) -> Vec<String> {

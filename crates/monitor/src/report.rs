@@ -1,6 +1,6 @@
 //! What a node says of itself. It travels as JSON, so that tools and nodes need not be of one version.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
@@ -8,12 +8,13 @@ use std::time::Duration;
 use allmend_cluster::Channel;
 use allmend_device::{PathState, PathStatus};
 use allmend_env::net::Listener;
-use allmend_env::{Instant, now, timeout};
-use allmend_fs::{Fs, Lock};
+use allmend_env::{Instant, now};
+use allmend_fs::{Fs, Lock, QuotaReport};
 use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
+use crate::polled::Polled;
 use crate::{Capacity, http, metrics};
 
 pub(crate) const REPORT: Channel = Channel(64);
@@ -25,7 +26,7 @@ const LISTED_MAX: usize = 20;
 const WINDOW_MIN: Duration = Duration::from_millis(400);
 
 const CAPACITY_LIFE: Duration = Duration::from_secs(2);
-const CAPACITY_PATIENCE: Duration = Duration::from_secs(1);
+const QUOTAS_LIFE: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(default)]
@@ -73,9 +74,8 @@ pub struct Reporter {
     mounted: Instant,
     /// When the last window ended, and what was hot in it.
     heat: RefCell<(Instant, Vec<Hot>)>,
-    capacity: Cell<Option<Capacity>>,
-    /// When to read that again. `None` while it is being read.
-    capacity_due: Cell<Option<Instant>>,
+    capacity: Rc<Polled<Option<Capacity>>>,
+    quotas: Rc<Polled<Vec<QuotaReport>>>,
 }
 
 impl Reporter {
@@ -87,8 +87,8 @@ impl Reporter {
             stats: Box::new(stats),
             mounted: now(),
             heat,
-            capacity: Cell::default(),
-            capacity_due: Some(Instant::ZERO).into(),
+            capacity: Polled::new(CAPACITY_LIFE),
+            quotas: Polled::new(QUOTAS_LIFE),
         });
         let this = reporter.clone();
         fs.cluster().serve_visitors(REPORT, move |_| {
@@ -104,24 +104,17 @@ impl Reporter {
     }
 
     async fn page(self: Rc<Self>) -> Option<String> {
-        self.refresh_capacity().await;
-        let mut stats = self.stats(&*self.fs.upgrade()?);
-        stats["capacity"] = json!(self.capacity.get());
+        let fs = self.fs.upgrade()?;
+        let (disk, asked) = (fs.cluster().disk().clone(), fs.clone());
+        let (capacity, quotas) = futures::future::join(
+            self.capacity.get(async move { Capacity::read(&disk).await }),
+            self.quotas.get(async move { asked.report_stored_quotas().await.unwrap_or_default() }),
+        )
+        .await;
+        let mut stats = self.stats(&fs);
+        stats["capacity"] = json!(capacity);
+        stats["quotas"] = metrics::of_quotas(&quotas);
         Some(metrics::render(&stats))
-    }
-
-    /// Anyone can ask for the page, so the disk is read only now and then, and by one task at a time.
-    async fn refresh_capacity(self: &Rc<Self>) {
-        let Some(disk) = self.fs.upgrade().map(|fs| fs.cluster().disk().clone()) else { return };
-        if self.capacity_due.get().is_some_and(|due| due <= now()) {
-            self.capacity_due.set(None);
-            let this = self.clone();
-            let read = allmend_env::spawn(async move {
-                this.capacity.set(Capacity::read(&disk).await);
-                this.capacity_due.set(Some(now() + CAPACITY_LIFE));
-            });
-            _ = timeout(CAPACITY_PATIENCE, read).await;
-        }
     }
 
     fn report(&self, fs: &Fs) -> Report {

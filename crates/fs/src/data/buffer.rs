@@ -50,6 +50,7 @@ impl Fs {
                 sent_blocks: 0,
                 runway: None,
                 space,
+                charge: Default::default(),
                 promise: None,
                 size,
                 modified: now(),

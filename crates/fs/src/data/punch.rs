@@ -40,6 +40,7 @@ impl Fs {
                     stored.start,
                     &vec![0; (stored.end - stored.start) as usize].into(),
                     space,
+                    false,
                 )
                 .await?;
             }

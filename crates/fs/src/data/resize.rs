@@ -6,6 +6,7 @@ use std::ops::Range;
 use allmend_env::{self as env, failpoint};
 use allmend_format::inode::{Flag, Hole, SIZE_MAX};
 use allmend_format::item::Mapping;
+use allmend_format::quota::Amount;
 use bytes::Bytes;
 
 use super::{BLOCK, blocks_of};
@@ -101,7 +102,7 @@ impl Fs {
     ) -> Result<()> {
         let old_size = locked.size();
         if size > old_size {
-            self.stage(locked, size, &Bytes::new(), space).await?;
+            self.stage(locked, size, &Bytes::new(), space, false).await?;
             self.write_back(locked).await?;
         }
         let mut edit = Edit::new(self, locked, space);
@@ -153,6 +154,7 @@ impl Fs {
         // The step is kept small, because each block that is gathered for it may take a cell of the ledger,
         // and cannot be given back while it is reserved.
         let blocks = (hole_end - index).min(STEP_BLOCKS).min(self.ledger.borrow().capacity() as u64 / 8);
+        edit.charge(Amount::of_blocks(blocks))?;
         space.ensure(blocks)?;
         // The step uses every piece that was gathered. If it used only the first, each step would have to
         // gather again, and would advance by just one piece.

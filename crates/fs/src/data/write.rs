@@ -5,6 +5,7 @@ use std::ops::Range;
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, SIZE_MAX};
 use allmend_format::item::Mapping;
+use allmend_format::quota::Amount;
 use allmend_journal::{Cover, Promise};
 use bytes::Bytes;
 
@@ -44,6 +45,7 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<(u64, Growth)> {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
+        let is_page = matches!(at, WriteAt::Within(_));
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
             let locked = match self.growable(handle.file(), space).await {
@@ -78,7 +80,7 @@ impl Fs {
                     .await
                     .map(|()| (offset, growth));
             }
-            let staged = self.stage(&locked, offset, &data, space).await;
+            let staged = self.stage(&locked, offset, &data, space, is_page).await;
             let is_stream = || locked.buffer.borrow().as_ref().is_some_and(|it| it.sent_blocks > 0);
             if matches!(staged, Err(Error::Disk(allmend_device::Error::NoSpace))) && is_stream() {
                 // The thin disk may have refused early writes too. They get their room before others ask for it.
@@ -98,7 +100,6 @@ impl Fs {
         };
         // The kernel writes a recalled file's pages back one by one, and the next holder waits for them all. So once
         // one has been refused, the rest get what the pool has: a round hears only of what the call's own reservation lacks.
-        let is_page = matches!(at, WriteAt::Within(_));
         let attempt = async |space: &Reservation, is_last: bool| {
             let aside = Reservation::empty(&self.pool);
             attempt(
@@ -184,12 +185,15 @@ impl Fs {
     /// Puts `data` in the buffer, and grows the file to at least its end even if it is empty.
     /// If this fails, nothing has changed. But data for which a thin disk cannot promise room is written at once, and may
     /// then be torn by a failure other than want of room.
+    ///
+    /// No quota refuses a page that `is_stored` to already, since the program could not be told in time.
     pub(super) async fn stage(
         &self,
         locked: &Exclusive,
         offset: u64,
         data: &Bytes,
         space: &Reservation,
+        is_stored: bool,
     ) -> Result<()> {
         let end =
             offset.checked_add(data.len() as u64).filter(|end| *end <= SIZE_MAX).ok_or(Error::TooLarge)?;
@@ -216,6 +220,8 @@ impl Fs {
                 false => (new_blocks + unpaid, tree_blocks + (3 + unpaid) * split_blocks(&tree)),
             };
         }
+        let label = locked.fields().quota.get().filter(|_| !is_stored);
+        let charge = self.quotas.charge(label, Amount::of_blocks(new_blocks))?;
         let mut cover = Cover::Needless;
         if new_blocks + tree_blocks > 0 {
             self.expect_room_on_disk()?;
@@ -230,14 +236,16 @@ impl Fs {
             Cover::Needless => (None, true),
             Cover::Refused => return Err(Error::Disk(allmend_device::Error::NoSpace)),
             Cover::TooMuch if has_buffer => {
+                drop(charge);
                 Box::pin(self.write_back(locked)).await?;
-                return Box::pin(self.stage(locked, offset, data, space)).await;
+                return Box::pin(self.stage(locked, offset, data, space, is_stored)).await;
             }
             Cover::TooMuch => (None, false),
         };
         self.put_in_buffer(locked, offset, data, merged).await?;
         self.change_buffer(locked, |buffer| {
             buffer.new_blocks += new_blocks;
+            buffer.charge.absorb(charge);
             space.transfer(new_blocks + tree_blocks, &buffer.space);
             buffer.promise = buffer.promise.take().into_iter().chain(promise).reduce(Promise::join);
         });

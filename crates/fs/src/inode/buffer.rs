@@ -13,6 +13,7 @@ use allmend_journal::Promise;
 use bytes::Bytes;
 
 use super::Early;
+use crate::quota::Charge;
 use crate::space::{Claim, Reservation};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -70,7 +71,9 @@ pub(crate) struct Buffer {
     pub runway: Option<Claim>,
     /// Enough space to write all of it back.
     pub space: Reservation,
-    /// The same of a thin disk's storage.
+    /// What its new blocks count against the file's quotas, until they are mapped.
+    pub charge: Charge,
+    /// Enough of a thin disk's storage.
     pub promise: Option<Promise>,
     /// The size that the file will have.
     pub size: u64,

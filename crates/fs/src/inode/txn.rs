@@ -10,6 +10,7 @@ use std::rc::Rc;
 
 use allmend_env::{Bug, Instant, failpoint, planted};
 use allmend_format::inode::{self, Flag, Time};
+use allmend_format::quota::Amount;
 use allmend_format::{Block, BlockAddr, BlockKind, Damage, Extent, FileId};
 use allmend_journal::{Change, Lsn};
 use allmend_locks::Birth;
@@ -17,6 +18,7 @@ use allmend_locks::Birth;
 use super::InodeCache;
 use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Inode};
+use crate::quota::Charge;
 use crate::space::{Claim, Ledger, Reservation, has_unfinished_work};
 use crate::{Error, Lock, Result, interrupt};
 
@@ -56,6 +58,8 @@ pub(crate) struct Edit<'a> {
     _birth: Option<Birth>,
     /// The blocks that the file gains.
     claims: Vec<Claim>,
+    /// What its quotas have allowed it to gain.
+    charge: Charge,
     created_nodes: Vec<BlockAddr>,
     freed_nodes: Vec<BlockAddr>,
     /// The blocks that the file loses, those of `freed_nodes` included.
@@ -103,6 +107,7 @@ impl<'a> Edit<'a> {
             locked,
             _birth: None,
             claims: Vec::new(),
+            charge: Charge::default(),
             created_nodes: Vec::new(),
             freed_nodes: Vec::new(),
             freed: Vec::new(),
@@ -154,6 +159,12 @@ impl<'a> Edit<'a> {
         if fields.links != 0 && !has_unfinished_work(fields) {
             self.fate = Fate::Unlisted;
         }
+    }
+
+    /// Asks the file's quotas for `amount`. An edit that does not ask is counted all the same, and is never refused.
+    pub fn charge(&mut self, amount: Amount) -> Result<()> {
+        self.charge.absorb(self.tree.cache.quotas.charge(self.tree.root.inode().quota.get(), amount)?);
+        Ok(())
     }
 
     /// Gives the file the blocks of `claim`.
@@ -272,6 +283,7 @@ impl InodeCache {
         let inodes: Vec<_> =
             edits.into_iter().filter_map(|edit| self.apply(edit, lsn, &mut changes)).collect();
         self.ledger.borrow_mut().drain_changes(&mut changes);
+        self.quotas.drain_changes(&mut changes);
         self.counters.transactions.update(|count| count + 1);
         assert_eq!(self.journal.append(room, changes), lsn);
         // Any of them may now betray what another rested on: a file's link count, that its new name was vacant.
@@ -309,6 +321,10 @@ impl InodeCache {
         let mut ledger = self.ledger.borrow_mut();
         edit.enter_in(&mut ledger);
         let Tree { root, changed, .. } = edit.tree;
+        let (old, new) =
+            (edit.locked.map(|it| it.block()), (edit.fate != Fate::Deleted).then(|| root.inode()));
+        self.quotas.count(file, old.as_ref().map(Block::inode), new);
+        drop((old, edit.charge));
         edit.claims.into_iter().for_each(|claim| _ = claim.keep());
         for extent in edit.freed {
             match edit.freed_nodes.contains(&extent.start) {
@@ -320,6 +336,7 @@ impl InodeCache {
         // A prepared link is resolved by the call that prepared it.
         if edit.fate == Fate::Listed && !root.inode().has(Flag::PreparedLink) {
             self.orphans.list(&mut ledger, file, Some(root.inode()));
+            self.quotas.expect_freeing(file, root.inode());
         }
         if edit.fate == Fate::Deleted {
             changes.push(self.bury(file));

@@ -2,6 +2,7 @@
 
 use allmend_env::failpoint;
 use allmend_format::inode::{FileKind, Flag, PERMISSION_BITS};
+use allmend_format::quota::{Amount, QuotaId};
 use allmend_format::{BLOCK_BYTES, FileId};
 use allmend_locks::Mode;
 
@@ -84,6 +85,21 @@ impl Fs {
         if file == dir {
             return Err(Error::NotPermitted);
         }
+        loop {
+            match self.link_within_quota(file, dir, name, caller).await {
+                Err(Error::OtherQuota) => Box::pin(self.catch_up_for_link(file, dir)).await?,
+                linked => return linked,
+            }
+        }
+    }
+
+    async fn link_within_quota(
+        &self,
+        file: FileId,
+        dir: FileId,
+        name: &[u8],
+        caller: &dyn Caller,
+    ) -> Result<Entry> {
         self.with_space(async |space| {
             let mut tries = 0;
             while let Some(owner) = self.owner_of(dir, tries).await? {
@@ -95,7 +111,13 @@ impl Fs {
             }
             let (child, parent) = self.lock_pair(file, dir, name).await?;
             self.expect_vacant(&parent, name).await?;
-            self.before_linking(&child, &parent.permissions(self).await?, caller).await?;
+            self.before_linking(
+                &child,
+                &parent.permissions(self).await?,
+                parent.fields().handed_down(),
+                caller,
+            )
+            .await?;
             child.names.changed();
             let (time, mut edits) =
                 (now(), [Edit::new(self, &child, space), Edit::new(self, &parent, space)]);
@@ -108,11 +130,13 @@ impl Fs {
         .inspect(|_| self.set_linkable(file, false))
     }
 
-    /// What must be seen to before `caller` gives `file` a name in a directory with these `permissions`.
+    /// What must be seen to before `caller` gives `file` a name in a directory with these `permissions`, which
+    /// hands down `quota`.
     pub(super) async fn before_linking(
         &self,
         file: &Exclusive,
         permissions: &Permissions,
+        quota: Option<QuotaId>,
         caller: &dyn Caller,
     ) -> Result<()> {
         file.permissions(self).await?.check_link(caller)?;
@@ -121,7 +145,12 @@ impl Fs {
             FileKind::Directory => Err(Error::NotPermitted),
             _ if file.fields().links == 0 && !self.is_linkable(file.id) => Err(Error::NotFound),
             _ if file.fields().links >= LINKS_MAX => Err(Error::TooManyLinks),
-            _ => self.write_back(file).await,
+            _ if file.fields().quota.get() != quota => Err(Error::OtherQuota),
+            _ => {
+                // The directory may need a block. Without this, links alone could fill the volume.
+                drop(self.quotas.charge(quota, Amount::of_blocks(1))?);
+                self.write_back(file).await
+            }
         }
     }
 
@@ -213,17 +242,15 @@ impl Fs {
         let (new, above) = (new.as_allowed(&description.permissions, caller)?, &description.permissions);
         let inherited_gid = (above.mode & libc::S_ISGID != 0).then_some(above.gid);
         let is_directory = new.kind == FileKind::Directory;
-        let default_acl = description.default_acl.as_ref().filter(|_| new.kind != FileKind::Symlink);
+        let default_acl = description.default_acl().filter(|_| new.kind != FileKind::Symlink);
         let umask = if default_acl.is_some() || new.kind == FileKind::Symlink { 0 } else { new.umask };
         let set_gid = if is_directory && inherited_gid.is_some() { libc::S_ISGID } else { 0 };
         let (permissions, gid) =
             (new.permissions & PERMISSION_BITS & !umask | set_gid, inherited_gid.unwrap_or(new.gid));
 
-        let claim = space.claim_block()?;
-        let next = &self.serials[usize::from(!is_directory)];
-        let serial = next.replace(next.get().wrapping_add(2));
-        let file = FileId::new(claim.extent().start, self.cluster.me(), serial);
-        let mut edit = Edit::create(self, file, new.kind.mode_bits() | permissions, claim, space);
+        let mut edit = self.blank_inode(new.kind, permissions, space)?;
+        edit.fields().quota = description.quota().into();
+        edit.charge(Amount::INODE)?;
         let (time, fields) = (now(), edit.fields());
         (fields.uid, fields.gid, fields.device) = (new.uid.into(), gid.into(), new.device.into());
         (fields.born, fields.accessed, fields.links) = (time, time, (1 + u32::from(is_directory)).into());
@@ -239,6 +266,20 @@ impl Fs {
             Box::pin(edit.inherit_acl(default_acl)).await?;
         }
         Ok(edit)
+    }
+
+    /// An edit that creates an inode with a new id, and nothing in it but its mode.
+    pub(crate) fn blank_inode<'a>(
+        &'a self,
+        kind: FileKind,
+        permissions: u32,
+        space: &'a Reservation,
+    ) -> Result<Edit<'a>> {
+        let claim = space.claim_block()?;
+        let next = &self.serials[usize::from(kind != FileKind::Directory)];
+        let serial = next.replace(next.get().wrapping_add(2));
+        let file = FileId::new(claim.extent().start, self.cluster.me(), serial);
+        Ok(Edit::create(self, file, kind.mode_bits() | permissions, claim, space))
     }
 
     /// Opens the file that a create has found under `name`, as [`IfExists::Open`] describes. `None` if the

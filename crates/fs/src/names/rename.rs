@@ -39,6 +39,20 @@ impl Fs {
     /// [`Fs::rename`], for `caller`.
     pub async fn rename_for(&self, names: Names<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
+        loop {
+            match self.rename_within_quota(names, rule, caller).await {
+                Err(Error::OtherQuota) => Box::pin(self.catch_up_for_rename(names)).await?,
+                renamed => return renamed,
+            }
+        }
+    }
+
+    async fn rename_within_quota(
+        &self,
+        names: Names<'_>,
+        rule: Rename,
+        caller: &dyn Caller,
+    ) -> Result<Renamed> {
         let began = env::now();
         self.with_space(async |space| {
             let mut tries = 0;
@@ -211,6 +225,10 @@ impl Fs {
             if target.is_directory() && to_dir != from_dir {
                 permissions(target.file).await?.check(caller, WRITE)?;
             }
+        }
+        let labels = [from_dir, to_dir].map(|dir| scope.inode(dir).fields().handed_down());
+        for target in [Some(moved), swapped].into_iter().flatten() {
+            self.quotas.check_rename(target.file, &scope.inode(target.file).fields(), labels)?;
         }
         if let (Rename::Replace, Some(replaced)) = (rule, other) {
             expect_removable(scope.inode(replaced.file), moved.is_directory(), caller)?;

@@ -44,13 +44,15 @@ pub(crate) use self::orphan::{Orphans, Outcome, has_unfinished_work};
 pub(crate) use self::pool::{Claim, Pool, Reservation};
 pub use self::unmap::Unmapping;
 pub use self::usage::read_usage;
+use crate::quota::Quotas;
 use crate::volume::Volume;
 use crate::{Error, Result};
 
 /// This node's free space and orphans. It cannot load an inode: it reaches files only through [`Files`].
 pub struct Allocator {
     this: Weak<Self>,
-    volume: Volume,
+    volume: Rc<Volume>,
+    pub(crate) quotas: Rc<Quotas>,
     files: Weak<dyn Files>,
     pub(crate) ledger: RefCell<Ledger>,
     pub(crate) pool: Rc<Pool>,
@@ -85,7 +87,9 @@ impl Allocator {
             (superblock.space_blocks() / u64::from(superblock.slots) / 64).clamp(64, 2 * BITMAP_BLOCKS);
         let home_group = GroupId(superblock.open_groups * u32::from(slot.0) / u32::from(superblock.slots));
         let ledger = RefCell::new(Ledger::unread(superblock, slot));
-        Rc::new_cyclic(|this| Self {
+        let volume = Rc::new(volume);
+        Rc::new_cyclic(|this: &Weak<Self>| Self {
+            quotas: Quotas::new(volume.clone(), this.clone()),
             this: this.clone(),
             volume,
             files,

@@ -24,6 +24,7 @@ use super::groups::{Busy, is_stalled};
 use super::lock_waits::without_file_locks;
 use super::spared::Spared;
 use super::{Ledger, Prize};
+use crate::quota::Sweep;
 use crate::{Error, Interrupt, Lock, Result};
 
 /// How long an unlinked file stays. A program that has just looked its name up can still open it, unless
@@ -145,6 +146,12 @@ pub(crate) enum Outcome {
     Away,
 }
 
+impl Sweep for Allocator {
+    fn hurry(&self, file: FileId) {
+        self.orphans.schedule(file, Duration::ZERO);
+    }
+}
+
 impl Allocator {
     /// Works off each orphan when it is due. Runs for as long as the node does.
     pub(crate) async fn sweep_orphans(self: Rc<Self>) {
@@ -238,6 +245,7 @@ impl Allocator {
     /// Has an orphan that is left looked at again, after a longer wait. Says whether it is left.
     fn note_outcome(&self, file: FileId, waited: Duration, outcome: Result<Outcome>) -> bool {
         let is_left = !matches!(outcome, Ok(Outcome::Done));
+        self.quotas.swept(file);
         match outcome {
             Ok(Outcome::InDoubt | Outcome::Away) => self.orphans.in_doubt.borrow_mut().insert(file),
             _ => self.orphans.in_doubt.borrow_mut().remove(&file),

@@ -149,10 +149,6 @@ impl Allocator {
         None
     }
 
-    pub(super) fn members(&self) -> Vec<NodeId> {
-        self.cluster.view().members.iter().map(|member| member.node).collect()
-    }
-
     pub(super) fn has_unrecoverable_member(&self) -> bool {
         self.members().into_iter().any(|it| self.cluster.is_blocked(Blockage::Recovery(it)))
     }

@@ -24,7 +24,8 @@ const POLL_MAX: Duration = Duration::from_millis(800);
 const TREE_SLACK_BLOCKS: u64 = 2;
 
 impl Allocator {
-    /// Runs `attempt` until it no longer fails for want of space or of room in the ledger, or there is none to be had.
+    /// Runs `attempt` until it no longer fails for want of space, of room in the ledger or of a quota's allowance, or
+    /// there is none to be had.
     ///
     /// An attempt takes its own locks and has dropped them when it returns. That is what keeps
     /// space out of the lock order.
@@ -43,6 +44,10 @@ impl Allocator {
                 Err(Error::Crowded(lack)) => {
                     space = Reservation::empty(&self.pool);
                     Box::pin(self.make_room(lack)).await?;
+                    continue;
+                }
+                Err(Error::NoAllowance { quota, need }) => {
+                    Box::pin(self.quotas.raise_allowance(quota, need)).await?;
                     continue;
                 }
                 other => return other,

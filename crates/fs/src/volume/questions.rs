@@ -17,6 +17,11 @@ use crate::peers::encode;
 const LOOK_EVERY: Duration = Duration::from_millis(20);
 
 impl Volume {
+    /// Every node in the view, whatever its standing.
+    pub(crate) fn members(&self) -> Vec<NodeId> {
+        self.cluster.view().members.iter().map(|member| member.node).collect()
+    }
+
     /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
     pub(crate) async fn ask<A: DeserializeOwned>(
         &self,

@@ -20,6 +20,7 @@ mod open_bugs;
 mod owners;
 mod prefetching;
 mod punching;
+mod quotas;
 mod read_errors;
 mod retired_blocks;
 mod rig;

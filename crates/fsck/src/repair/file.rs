@@ -59,6 +59,7 @@ pub(super) async fn rebuild(
     block.set_version(version);
     block.inode_mut().set_content_version(version);
     draft.set_counts(block.inode_mut());
+    survey.quotas.mend(file.id, block.inode_mut());
     if draft.changed {
         let Some(nodes) = draft.build_tree(&mut block, allocator) else { return Ok(None) };
         write_homes(volume, &nodes).await?;

@@ -15,7 +15,7 @@ use crate::claims::{Claim, Claimant, within};
 use crate::survey::Survey;
 use crate::volume::{Fetched, Volume};
 
-/// Gives the first slot the totals, and deals the orphans out evenly. Each slot keeps its retired blocks.
+/// Gives the first slot the totals, those of the quotas too, and deals the orphans out evenly. Each slot keeps its retired blocks.
 pub(super) async fn write_ledgers(volume: &Volume, survey: &Survey, writer: &mut Writer<'_>) -> Result<()> {
     let superblock = &volume.superblock;
     let orphans: Vec<_> = (survey.census.existing())
@@ -40,6 +40,10 @@ pub(super) async fn write_ledgers(volume: &Volume, survey: &Survey, writer: &mut
             writer.write(page).await?;
         }
         write_if_changed(writer, pages.swap_remove(0), &old_head).await?;
+    }
+    for page in survey.quotas.proper_pages(superblock, &survey.census) {
+        let old = volume.fetch_one(page.addr()).await?;
+        write_if_changed(writer, page, &old).await?;
     }
     Ok(())
 }

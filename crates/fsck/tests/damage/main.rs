@@ -3,6 +3,7 @@
 mod files;
 mod interruptions;
 mod names;
+mod quotas;
 mod read_errors;
 mod salvage;
 mod slots;

@@ -8,6 +8,7 @@
 use std::cell::OnceCell;
 
 use allmend_fs::{ANY_GROUP, Caller, Capability, FileId};
+use rustix::io::Errno;
 
 use super::Adapter;
 use crate::kernel::{Credentials, Kernel};
@@ -94,6 +95,13 @@ impl Adapter {
             keeps_set_id: None,
             doomed: Vec::new(),
         }
+    }
+
+    /// Fails unless the sender could read the disk itself: the administrator, or an ordinary user whose node this is.
+    pub(super) fn expect_administrator(&self, request: &Request) -> Result<(), Errno> {
+        let (sender, own) = (self.sender(request), rustix::process::geteuid());
+        let runs_the_node = !own.is_root() && sender.uid() == own.as_raw();
+        if runs_the_node || sender.is_capable(Capability::SysAdmin, 0, 0) { Ok(()) } else { Err(Errno::PERM) }
     }
 
     /// Whether `request` is refused because the node does not serve its sender. As on a mount without `allow_other`, such

@@ -1,6 +1,6 @@
 //! How large a transaction is, which the journal limits to [`MAX_TRANSACTION_BLOCKS`].
 //!
-//! A transaction holds each edit's inode, its changed tree nodes, and the ledger pages that change. A user can
+//! A transaction holds each edit's inode, its changed tree nodes, and the ledger pages and quota counters that change. A user can
 //! arrange for every extent that is taken or freed to change three pages of its own. So there are two rules:
 //!
 //! - Long work asks [`Edit::is_full`] before each *step*, which is one data extent and at most three changes to the
@@ -34,7 +34,10 @@ const fn step_blocks_max(levels: usize) -> usize {
     3 * if insertion > removal { insertion } else { removal } + PAGES_PER_EXTENT
 }
 
-const _: () = assert!(FIXED_BLOCKS + step_blocks_max(4 + 1) <= MAX_TRANSACTION_BLOCKS);
+/// The pages of quota counters that an edit changes: that of its old label, and that of its new one.
+const COUNTER_PAGES: usize = 2;
+
+const _: () = assert!(FIXED_BLOCKS + COUNTER_PAGES + step_blocks_max(4 + 1) <= MAX_TRANSACTION_BLOCKS);
 
 impl Edit<'_> {
     /// Whether long work must commit now and go on in another transaction. Never before its first step.
@@ -42,6 +45,11 @@ impl Edit<'_> {
         let is_untouched = self.tree.changed.is_empty() && self.extents() == 0;
         let step = step_blocks_max(usize::from(self.tree.root.node().level()) + 1);
         self.extents() >= EXTENTS_MAX || !is_untouched && self.blocks_max() + step > MAX_TRANSACTION_BLOCKS
+    }
+
+    fn counter_pages(&self) -> usize {
+        let had_label = self.locked.is_some_and(|locked| locked.block().inode().quota.get().is_some());
+        if had_label || self.tree.root.inode().quota.get().is_some() { COUNTER_PAGES } else { 0 }
     }
 
     fn extents(&self) -> usize {
@@ -53,7 +61,10 @@ impl Edit<'_> {
         // A small ledger has few pages to change. But it may grow before this commits, and only an edit that
         // can be turned back may count on it.
         let pages_max = if self.is_owed { usize::MAX } else { self.tree.cache.ledger.borrow().pages() + 1 };
-        FIXED_BLOCKS + self.tree.changed.len() + pages_max.min(PAGES_PER_EXTENT * self.extents())
+        FIXED_BLOCKS
+            + self.counter_pages()
+            + self.tree.changed.len()
+            + pages_max.min(PAGES_PER_EXTENT * self.extents())
     }
 }
 
@@ -62,7 +73,7 @@ impl InodeCache {
     pub(super) fn expect_to_fit(&self, edits: &[Edit<'_>]) -> Result<()> {
         let ledger = self.ledger.borrow();
         let sum = |of: fn(&Edit<'_>) -> usize| edits.iter().map(of).sum::<usize>();
-        let nodes = sum(|edit| 1 + edit.tree.changed.len());
+        let nodes = sum(|edit| 1 + edit.tree.changed.len() + edit.counter_pages());
         let pages_max = sum(|edit| FIXED_BLOCKS - 1 + PAGES_PER_EXTENT * edit.extents());
         let pages = || {
             let mut trial = ledger.clone();

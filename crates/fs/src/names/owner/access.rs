@@ -12,6 +12,7 @@ use std::rc::Rc;
 
 use allmend_cluster::Channel;
 use allmend_format::inode::Flag;
+use allmend_format::quota::QuotaId;
 use allmend_format::{BlockAddr, FileId};
 use allmend_journal::Lsn;
 use allmend_locks::{Guard, Mode, Pin};
@@ -28,14 +29,39 @@ use crate::{Fs, Lock, Permissions, Result, acl, peers};
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
     pub permissions: Permissions,
-    /// What a new file's ACL starts from.
-    pub default_acl: Option<Vec<u8>>,
+    heritage: Heritage,
+}
+
+/// What a directory hands down. Without a quota it is encoded as an optional ACL, which is all that older nodes know.
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+enum Heritage {
+    Nothing,
+    Acl(Vec<u8>),
+    Quota(QuotaId, Option<Vec<u8>>),
 }
 
 impl Description {
     pub(crate) async fn of(fs: &Fs, dir: &Shared) -> Result<Self> {
         let permissions = dir.permissions(fs).await?;
-        Ok(Self { permissions, default_acl: Tree::of(fs, dir).xattr(acl::DEFAULT).await? })
+        let heritage = match (Tree::of(fs, dir).xattr(acl::DEFAULT).await?, dir.fields().handed_down()) {
+            (None, None) => Heritage::Nothing,
+            (Some(acl), None) => Heritage::Acl(acl),
+            (acl, Some(quota)) => Heritage::Quota(quota, acl),
+        };
+        Ok(Self { permissions, heritage })
+    }
+
+    /// What a new file's ACL starts from.
+    pub fn default_acl(&self) -> Option<&[u8]> {
+        match &self.heritage {
+            Heritage::Acl(acl) | Heritage::Quota(_, Some(acl)) => Some(acl),
+            Heritage::Nothing | Heritage::Quota(_, None) => None,
+        }
+    }
+
+    /// The quota that a new file is charged to.
+    pub fn quota(&self) -> Option<QuotaId> {
+        if let Heritage::Quota(quota, _) = self.heritage { Some(quota) } else { None }
     }
 }
 

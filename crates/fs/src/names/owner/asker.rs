@@ -73,7 +73,13 @@ impl<'a> Asker<'a> {
     /// Gives `file` another name.
     pub(crate) async fn link(&self, file: FileId, name: &[u8]) -> Result<Option<Entry>> {
         let (fs, child) = (self.fs, self.fs.exclusive(file).await?);
-        fs.before_linking(&child, &self.access.description.permissions, self.caller).await?;
+        fs.before_linking(
+            &child,
+            &self.access.description.permissions,
+            self.access.description.quota(),
+            self.caller,
+        )
+        .await?;
         match self.is_absent_for(name, &child).await {
             Some(true) => {}
             Some(false) => return Err(Error::Exists),
@@ -107,6 +113,7 @@ impl<'a> Asker<'a> {
             return Ok(None);
         }
         self.check_removal(&moved).await?;
+        self.fs.quotas.check_rename(moved.id, &moved.fields(), [self.access.description.quota(); 2])?;
         if let Some(replaced) = &replaced {
             self.check_replacement(replaced, moved.id.is_directory()).await?;
             self.fs.commit([self.prepare_removal(to, replaced)]).await?;
@@ -283,6 +290,8 @@ impl<'a> Asker<'a> {
         own.expect_directory()?;
         let (key, found) = Tree::of(fs, &own).locate(name).await?;
         own.disown();
+        let labels = [own.fields().handed_down(), self.access.description.quota()];
+        fs.quotas.check_rename(moved.id, &moved.fields(), labels)?;
         Ok((found == expected && !own.is_prepared()).then_some((own, key)))
     }
 

@@ -24,7 +24,7 @@ use crate::space::Reservation;
 use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, peers};
 
 /// The errors that are a call's proper answer. After any other, the asker runs the call itself.
-const REFUSALS: [Error; 9] = [
+const REFUSALS: [Error; 10] = [
     Error::NotFound,
     Error::Exists,
     Error::NotDirectory,
@@ -34,6 +34,7 @@ const REFUSALS: [Error; 9] = [
     Error::NotPermitted,
     Error::Denied,
     Error::Displaced,
+    Error::OtherQuota,
 ];
 
 /// How often an owner may ask for more of the caller's credentials.

@@ -1,0 +1,219 @@
+//! A quota's life: setting it, changing its limits, and removing it.
+//!
+//! Each step is one change of one record, made only if the file is still as it was read. The relabelling between the
+//! steps is done in the background, by the node that was asked or, once the view has changed, by the first active one.
+
+mod file;
+mod relabel;
+mod report;
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{self as env, failpoint};
+use allmend_format::FileId;
+use allmend_format::quota::{Limits, Quota, QuotaId, QuotaState};
+use allmend_locks::Mode;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use self::file::WaitFor;
+pub use self::report::{QuotaReport, Statfs};
+use crate::quota::{QuotaTable, Relabelling};
+use crate::{Error, Fs, Lock, Result};
+
+/// How soon a node looks again at a relabelling that another is doing, or that has failed.
+const RETRY: Duration = Duration::from_millis(200);
+
+/// How many tops are looked at side by side.
+const STATS_IN_FLIGHT: usize = 32;
+
+/// A change of a quota's limits.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct LimitChange {
+    /// Of data and metadata.
+    pub blocks: NewLimit,
+    /// Of any kind.
+    pub files: NewLimit,
+}
+
+/// What becomes of one limit.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub enum NewLimit {
+    /// It stays as it is.
+    #[default]
+    Keep,
+    /// There is none from now on. The use is still counted.
+    Lift,
+    /// It becomes this, even if more is used already.
+    Set(u64),
+}
+
+impl LimitChange {
+    fn applied_to(self, old: Limits) -> Limits {
+        let apply = |new: NewLimit, old| match new {
+            NewLimit::Keep => old,
+            NewLimit::Lift => None,
+            NewLimit::Set(limit) => Some(limit),
+        };
+        Limits { blocks: apply(self.blocks, old.blocks), files: apply(self.files, old.files) }
+    }
+}
+
+impl Fs {
+    /// Changes the limits of the tree below `dir`. If it had no quota, its files are then counted in the background,
+    /// and until that is done no other quota can be added or removed.
+    pub async fn set_quota(&self, dir: FileId, change: LimitChange) -> Result<()> {
+        self.live_directory(dir).await?;
+        self.make_quota_file().await?;
+        let mut has_pruned = false;
+        loop {
+            let table = self.read_quotas().await?;
+            let quota = match (table.on(dir), table.vacant_id()) {
+                (Some(quota), _) => Quota { limits: change.applied_to(quota.limits), ..*quota },
+                _ if table.walk().is_some() => return Err(Error::QuotaBusy),
+                (None, Some(id)) if id.page() < table.pages.len() => {
+                    let outer = self.live_directory(dir).await?.quota.get();
+                    Quota {
+                        id,
+                        top: dir,
+                        outer,
+                        limits: change.applied_to(Limits::default()),
+                        state: QuotaState::Adding,
+                    }
+                }
+                _ if !std::mem::replace(&mut has_pruned, true) => {
+                    self.prune_quotas(&table).await?;
+                    continue;
+                }
+                (None, Some(id)) => {
+                    self.lay_out_counters(id.page()).await?;
+                    continue;
+                }
+                (None, None) => return Err(Error::TooManyQuotas),
+            };
+            if self.write_quota(&table, &quota, true).await? {
+                return self.announce_quotas().await;
+            }
+        }
+    }
+
+    /// Takes the quota off `dir`. Its files are then handed to the quota around it, in the background.
+    pub async fn remove_quota(&self, dir: FileId) -> Result<()> {
+        loop {
+            let table = self.read_quotas().await?;
+            let quota = *table.on(dir).ok_or(Error::NoQuota)?;
+            if table.walk().is_some() {
+                return Err(Error::QuotaBusy);
+            }
+            let quota = Quota { limits: Limits::default(), state: QuotaState::Removing, ..quota };
+            if self.write_quota(&table, &quota, true).await? {
+                return self.announce_quotas().await;
+            }
+        }
+    }
+
+    async fn announce_quotas(&self) -> Result<()> {
+        if self.quotas.table().walk().is_some() {
+            self.quotas.has_work.notify_one();
+        }
+        self.publish_quotas(WaitFor::Living).await
+    }
+
+    /// Deletes the records of the quotas that have neither a tree nor a file any more, which frees their numbers.
+    async fn prune_quotas(&self, table: &QuotaTable) -> Result<()> {
+        let ids: Vec<_> = table.quotas.keys().copied().collect();
+        let used = self.quotas.total_use(&ids).await?;
+        let unused = table
+            .quotas
+            .values()
+            .zip(used)
+            .filter(|(_, (used, is_estimated))| used.files == 0 && !is_estimated)
+            .map(|(quota, _)| *quota);
+        for (quota, _) in self.look_at_tops(unused).await?.into_iter().filter(|(_, outer)| outer.is_none()) {
+            let table = self.read_quotas().await?;
+            if table.quotas.get(&quota.id) == Some(&quota) && table.walk().is_none() {
+                self.write_quota(&table, &quota, false).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Each of `quotas`, with the label that its top has, unless it has no top any more.
+    async fn look_at_tops(
+        &self,
+        quotas: impl Iterator<Item = Quota>,
+    ) -> Result<Vec<(Quota, Option<Option<QuotaId>>)>> {
+        let look = async |quota: Quota| Ok((quota, self.top_of(&quota).await?.map(|top| top.quota.get())));
+        stream::iter(quotas).map(look).buffered(STATS_IN_FLIGHT).try_collect().await
+    }
+
+    /// Follows changes that this node was not told of, and does the relabellings that fall to it. Runs for as long as the
+    /// node does.
+    pub(crate) async fn tend_quotas(self: Rc<Self>) {
+        let (cluster, mut was_asked) = (&self.cluster, false);
+        let mut views = cluster.views();
+        loop {
+            while self.superblock.features.may_have_quota_file() {
+                let is_first = views.borrow_and_update().active().next() == Some(cluster.me());
+                let Some(turn) = self.background_turn() else { return };
+                match self.tend_once(was_asked || is_first).await {
+                    Ok(true) => break,
+                    Err(error) if error.is_damage() => break,
+                    Ok(false) => {}
+                    Err(error) => tracing::debug!("tending the quotas: {error}"),
+                }
+                drop(turn);
+                env::sleep(RETRY).await;
+            }
+            was_asked = tokio::select! {
+                biased;
+                () = self.quotas.has_work.notified() => true,
+                Ok(()) = views.changed() => false,
+            };
+        }
+    }
+
+    /// False if another node is in the way.
+    async fn tend_once(&self, may_walk: bool) -> Result<bool> {
+        if self.read_quotas().await?.walk().is_none() || !may_walk {
+            return Ok(true);
+        }
+        let Some(_guard) = self.locks.try_lock(Lock::Relabelling.key(), Mode::Exclusive).await? else {
+            return Ok(false);
+        };
+        if let Some(walk) = self.read_quotas().await?.walk() {
+            self.publish_quotas(WaitFor::All).await?;
+            self.relabel_tree(walk).await?;
+            failpoint("fs.quota.before_finishing").await;
+            self.finish_walk(walk).await?;
+            self.publish_quotas(WaitFor::Living).await?;
+        }
+        Ok(true)
+    }
+
+    /// Records where the quotas within a relabelled tree now lie, and then that the walk is over.
+    async fn finish_walk(&self, walk: Relabelling) -> Result<()> {
+        let table = self.read_quotas().await?;
+        let neighbours =
+            table.quotas.values().filter(|quota| quota.outer == walk.old && quota.id != walk.quota);
+        for (quota, outer) in self.look_at_tops(neighbours.copied()).await? {
+            if outer == Some(walk.new) {
+                self.update_quota(quota.id, |quota| quota.outer = walk.new).await?;
+            }
+        }
+        let state = if walk.new == Some(walk.quota) { QuotaState::Active } else { QuotaState::Retired };
+        self.update_quota(walk.quota, |quota| quota.state = state).await
+    }
+
+    async fn update_quota(&self, id: QuotaId, change: impl Fn(&mut Quota)) -> Result<()> {
+        loop {
+            let table = self.read_quotas().await?;
+            let Some(mut quota) = table.quotas.get(&id).copied() else { return Ok(()) };
+            change(&mut quota);
+            if self.write_quota(&table, &quota, true).await? {
+                return Ok(());
+            }
+        }
+    }
+}

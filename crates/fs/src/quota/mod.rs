@@ -1,0 +1,104 @@
+//! Quotas on directory trees.
+//!
+//! Every inode is labelled with the quota that it is charged to (XFS says project ID), and each transaction changes its slot's counters
+//! along with the inode (`accounts`). So the counts are exact after any crash. A call that would use more first takes
+//! a [`Charge`] out of its node's *allowance*, which costs no message. When that runs out, the node polls the others
+//! and raises it (`allowance`, `poll`). The limits are in a nameless file, of which every node has a copy (`table`).
+//! `admin::quotas` changes that file, and relabels a tree whose quota is added or removed.
+//!
+//! A file that has no label meets none of this.
+
+mod accounts;
+mod allowance;
+mod poll;
+mod table;
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use allmend_format::inode::Inode;
+use allmend_format::quota::{Amount, QuotaId};
+use allmend_format::{Block, FileId};
+use allmend_journal::Change;
+use tokio::sync::Notify;
+
+use self::accounts::Accounts;
+pub(crate) use self::allowance::Charge;
+use self::poll::Others;
+pub(crate) use self::table::{QuotaTable, Relabelling};
+use crate::volume::Volume;
+use crate::{Error, Result};
+
+/// What this node knows of the volume's quotas, and what it may still use of them.
+pub(crate) struct Quotas {
+    volume: Rc<Volume>,
+    sweep: Weak<dyn Sweep>,
+    /// The quota file, once it is known that there is one.
+    pub file: Cell<Option<FileId>>,
+    accounts: RefCell<Accounts>,
+    others: Others,
+    /// Signalled when this node has begun to add or to remove a quota.
+    pub has_work: Notify,
+}
+
+/// What frees orphans.
+pub(crate) trait Sweep {
+    /// Has `file` freed as soon as it can be, since somebody is waiting for its space.
+    fn hurry(&self, file: FileId);
+}
+
+impl Quotas {
+    pub fn new(volume: Rc<Volume>, sweep: Weak<dyn Sweep>) -> Rc<Self> {
+        let (file, accounts, others, has_work) = Default::default();
+        Rc::new(Self { volume, sweep, file, accounts, others, has_work })
+    }
+
+    /// Counts the change of an inode in the transaction being appended. `None` stands for a file that does not exist.
+    pub fn count(&self, file: FileId, old: Option<&Inode>, new: Option<&Inode>) {
+        let charged = |inode: Option<&Inode>| Some((inode?.quota.get()?, Amount::of(inode?)));
+        let (old, new) = (charged(old), charged(new));
+        if old != new {
+            self.accounts.borrow_mut().count(file, old, new);
+        }
+    }
+
+    /// Notes that `file` has been listed as an orphan, so that its space may be about to come back.
+    pub fn expect_freeing(&self, file: FileId, inode: &Inode) {
+        if let Some(label) = inode.quota.get() {
+            self.accounts.borrow_mut().set_dying(file, Some((label, Amount::of(inode))));
+        }
+    }
+
+    /// Notes that the sweep has freed of `file` what can be freed for now.
+    pub fn swept(&self, file: FileId) {
+        self.accounts.borrow_mut().set_dying(file, None);
+    }
+
+    /// Adds the counters that have changed to a transaction.
+    pub fn drain_changes(&self, changes: &mut Vec<Change>) {
+        self.accounts.borrow_mut().drain_changes(changes);
+    }
+
+    /// Fails unless `file` may be renamed between two directories that hand down these labels. The call then turns to
+    /// `Fs::catch_up_for_rename`.
+    pub fn check_rename(
+        &self,
+        file: FileId,
+        inode: &Inode,
+        [one, other]: [Option<QuotaId>; 2],
+    ) -> Result<()> {
+        let walk = self.accounts.borrow().table().walk();
+        let escapes = walk.is_some_and(|walk| other == walk.new && walk.awaits(file, inode));
+        if one != other || escapes { Err(Error::OtherQuota) } else { Ok(()) }
+    }
+
+    /// See [`Accounts::adopt`].
+    pub fn adopt(&self, table: QuotaTable, new_pages: Vec<Block>) {
+        self.accounts.borrow_mut().adopt(table, new_pages);
+    }
+
+    /// This node's copy of the quota file.
+    pub fn table(&self) -> Rc<QuotaTable> {
+        self.accounts.borrow().table().clone()
+    }
+}

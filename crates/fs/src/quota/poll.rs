@@ -1,0 +1,311 @@
+//! Finding out what the other slots use of a quota.
+//!
+//! Every member is asked, and is waited for until it answers or the view calls it silent. A silent one counts with
+//! the use that it last told anybody. A slot without a member counts with its counters on the disk, which are exact:
+//! a node leaves the view only once its journal is empty or has been replayed.
+
+use std::cell::RefCell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_cluster::{Standing, View};
+use allmend_env::{self as env, Instant};
+use allmend_format::quota::{Amount, QuotaId};
+use allmend_format::{BlockKind, NodeId, Slot};
+use futures::future::join_all;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use super::Quotas;
+use super::table::QuotaTable;
+use crate::peers::QUOTA_POLL;
+use crate::{Error, Result};
+
+/// A member that takes longer than this to answer is checked on.
+const PATIENCE: Duration = Duration::from_millis(50);
+
+/// How long [`Quotas::recent_use`] reuses the other nodes' figures.
+const FRESH: Duration = Duration::from_millis(100);
+
+/// A read without a lock may overlap a write, and is then repeated.
+const READS_MAX: usize = 3;
+
+/// One node's part in a quota, or the sum of several.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct QuotaShare {
+    pub used: Amount,
+    /// How much of that may be about to be freed.
+    pub dying: Amount,
+    /// How far the use may rise without another poll.
+    pub ceiling: Amount,
+    /// Whether some member did not answer, so that its latest changes are missing.
+    pub is_estimated: bool,
+}
+
+/// What one node asks another.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Poll {
+    /// The quotas in question, and what the asker uses of them.
+    used: Vec<(QuotaId, Amount)>,
+    /// Whether allowances are to be given up, and deleted files freed at once.
+    recalls: bool,
+}
+
+/// What the other node answers.
+#[derive(Serialize, Deserialize)]
+pub(super) struct Answer {
+    /// One for each quota in question, unless the node has not heard of it yet or is still mounting.
+    shares: Vec<Option<QuotaShare>>,
+    /// What the silent members last told this node. The asker may have mounted since.
+    hearsay: Vec<((NodeId, QuotaId), Amount)>,
+}
+
+/// The shares of the members that have answered one poll.
+type Answers = FxHashMap<Slot, Vec<Option<QuotaShare>>>;
+
+/// What this node remembers of the other slots.
+#[derive(Default)]
+pub(super) struct Others {
+    /// The use that each member has last told.
+    told: RefCell<FxHashMap<(NodeId, QuotaId), Amount>>,
+    stored: RefCell<Stored>,
+    /// When each quota was last polled for its use alone, and the sum.
+    recent: RefCell<FxHashMap<QuotaId, (Instant, Amount)>>,
+}
+
+/// What the disk says that slots use, with inner quotas added to outer ones.
+#[derive(Default)]
+struct Stored {
+    /// The view and the version of the table in which it was read. A slot without a member changes only with the view.
+    read_in: (u64, u64),
+    slots: FxHashMap<Slot, FxHashMap<QuotaId, Amount>>,
+}
+
+impl QuotaShare {
+    /// That of a slot which takes no more.
+    fn fixed(used: Amount) -> Self {
+        Self { used, dying: Amount::ZERO, ceiling: used, is_estimated: false }
+    }
+
+    fn add(&mut self, other: Self) {
+        self.used += other.used;
+        self.dying += other.dying;
+        self.ceiling += other.ceiling;
+        self.is_estimated |= other.is_estimated;
+    }
+}
+
+impl Others {
+    /// Adds up the shares of `slots` in each of `quotas`. It goes by their `answers`, or else by what their members have
+    /// told, or else by the disk. An error names the slots that must be read first.
+    fn add_up(
+        &self,
+        quotas: &[QuotaId],
+        answers: &Answers,
+        view: &View,
+        table: &QuotaTable,
+        slots: impl Iterator<Item = Slot>,
+    ) -> Result<Vec<QuotaShare>, Vec<Slot>> {
+        let (mut stored, mut told) = (self.stored.borrow_mut(), self.told.borrow_mut());
+        if stored.read_in != (view.number, table.version) {
+            *stored = Stored { read_in: (view.number, table.version), ..Stored::default() };
+            told.retain(|(node, _), _| view.standing(*node).is_some());
+        }
+        let (mut sums, mut unread) = (vec![QuotaShare::default(); quotas.len()], Vec::new());
+        for slot in slots {
+            let member = view.members.iter().map(|member| member.node).find(|node| node.slot == slot);
+            let (answer, on_disk) = (answers.get(&slot), stored.slots.get(&slot));
+            for (index, quota) in quotas.iter().enumerate() {
+                let told = || told.get(&(member?, *quota)).copied();
+                let on_disk = || Some(on_disk?.get(quota).copied().unwrap_or_default());
+                let answered = answer.and_then(|shares| *shares.get(index)?);
+                let Some(share) = answered.or_else(|| told().or_else(on_disk).map(QuotaShare::fixed)) else {
+                    unread.push(slot);
+                    break;
+                };
+                sums[index].add(QuotaShare { is_estimated: member.is_some() && answer.is_none(), ..share });
+            }
+        }
+        if unread.is_empty() { Ok(sums) } else { Err(unread) }
+    }
+}
+
+impl Quotas {
+    /// What all nodes together use of each of `quotas`, and whether that is only an estimate.
+    pub async fn total_use(&self, quotas: &[QuotaId]) -> Result<Vec<(Amount, bool)>> {
+        let others = self.poll(quotas, false).await?;
+        let total = |(quota, others): (&QuotaId, QuotaShare)| {
+            (others.used + self.own_use(*quota), others.is_estimated)
+        };
+        Ok(quotas.iter().zip(others).map(total).collect())
+    }
+
+    /// The same as far as the disk has it, which is always an estimate.
+    pub async fn stored_use(&self, quotas: &[QuotaId]) -> Vec<(Amount, bool)> {
+        let slots =
+            self.read_stored(&self.table(), &Vec::from_iter(self.volume.superblock.all_slots())).await;
+        let sum = |quota| slots.values().filter_map(|used| used.get(quota)).copied().sum();
+        quotas.iter().map(|quota| (sum(quota), true)).collect()
+    }
+
+    /// [`Quotas::total_use`] of one, in which other nodes' changes show within a tenth of a second.
+    pub async fn recent_use(&self, quota: QuotaId) -> Result<Amount> {
+        let recent = self.others.recent.borrow().get(&quota).copied();
+        let others = match recent.filter(|(polled, _)| polled.elapsed() <= FRESH) {
+            Some((_, others)) => others,
+            None => {
+                let (polled, others) = (env::now(), self.poll(&[quota], false).await?[0].used);
+                self.others.recent.borrow_mut().insert(quota, (polled, others));
+                others
+            }
+        };
+        Ok(others + self.own_use(quota))
+    }
+
+    /// The sum of all other slots' shares in each of `quotas`.
+    pub(super) async fn poll(&self, quotas: &[QuotaId], recalls: bool) -> Result<Vec<QuotaShare>> {
+        tokio::select! {
+            biased;
+            shares = self.gather(quotas, recalls) => shares,
+            _ = self.volume.cluster.stopped() => Err(Error::Stopped),
+        }
+    }
+
+    async fn gather(&self, quotas: &[QuotaId], recalls: bool) -> Result<Vec<QuotaShare>> {
+        let (cluster, me) = (&self.volume.cluster, self.volume.cluster.me());
+        // Nobody waits for a silent node's answer. Two that are cut off from each other must not both go on.
+        _ = cluster.views().wait_for(|view| !is_silent(view, me)).await;
+        self.volume.counters.quota_polls.update(|count| count + 1);
+        let poll =
+            Poll { used: quotas.iter().map(|quota| (*quota, self.own_use(*quota))).collect(), recalls };
+        if recalls {
+            self.hurry_orphans(quotas.iter().copied());
+        }
+        let members = self.volume.members().into_iter().filter(|node| *node != me);
+        let answers =
+            join_all(members.map(async |node| Some((node.slot, self.hear(node, &poll).await?)))).await;
+        let answers: Answers = answers.into_iter().flatten().collect();
+
+        loop {
+            let (view, table) = (cluster.view(), self.table());
+            let unread = match self.others.add_up(quotas, &answers, &view, &table, self.other_slots()) {
+                Ok(sums) => return Ok(sums),
+                Err(unread) => unread,
+            };
+            let read = self.read_stored(&table, &unread).await;
+            let mut stored = self.others.stored.borrow_mut();
+            if stored.read_in == (view.number, table.version) {
+                stored.slots.extend(read);
+            }
+        }
+    }
+
+    fn other_slots(&self) -> impl Iterator<Item = Slot> {
+        self.volume.superblock.all_slots().filter(|slot| *slot != self.volume.cluster.me().slot)
+    }
+
+    /// The shares of `node`. `None` if it is silent or has gone.
+    async fn hear(&self, node: NodeId, poll: &Poll) -> Option<Vec<Option<QuotaShare>>> {
+        let mut views = self.volume.cluster.views();
+        let check_on = async {
+            loop {
+                env::sleep(PATIENCE).await;
+                self.volume.cluster.suspect(node);
+            }
+        };
+        // The question goes out even to a silent node, so that it knows this one's use if it comes back.
+        let Answer { shares, hearsay } = tokio::select! {
+            biased;
+            answer = self.volume.ask(node, QUOTA_POLL, poll) => answer?,
+            _ = views.wait_for(|view| is_silent(view, node)) => {
+                env::reached("a poll did without a silent node");
+                return None;
+            }
+            never = check_on => never,
+        };
+        let mut told = self.others.told.borrow_mut();
+        for ((quota, _), share) in poll.used.iter().zip(&shares) {
+            told.extend(share.map(|share| ((node, *quota), share.used)));
+        }
+        hearsay.into_iter().for_each(|(key, used)| _ = told.entry(key).or_insert(used));
+        Some(shares)
+    }
+
+    /// What the disk says that `slots` use. A page that cannot be read counts for nothing.
+    async fn read_stored(
+        &self,
+        table: &QuotaTable,
+        slots: &[Slot],
+    ) -> FxHashMap<Slot, FxHashMap<QuotaId, Amount>> {
+        let mut stored: FxHashMap<_, FxHashMap<_, Amount>> =
+            slots.iter().map(|slot| (*slot, Default::default())).collect();
+        for (number, addrs) in table.pages.iter().enumerate() {
+            let (addr, mut unread) = (|slot: &Slot| addrs[usize::from(slot.0)], slots.to_vec());
+            for _ in 0..READS_MAX {
+                let read = self.volume.read_scattered(unread.iter().map(addr).collect()).await;
+                unread.retain(|slot| {
+                    let page = read.get(&addr(slot)).filter(|page| page.is(BlockKind::Counters, *slot));
+                    let Some(page) = page else { return true };
+                    let counters = table
+                        .quotas
+                        .keys()
+                        .filter(|id| id.page() == number)
+                        .map(|id| (*id, page.counter(*id)));
+                    for (label, amount) in counters.filter(|(_, amount)| *amount != Amount::ZERO) {
+                        let sums = stored.entry(*slot).or_default();
+                        table
+                            .around(Some(label))
+                            .for_each(|quota| *sums.entry(quota.id).or_default() += amount);
+                    }
+                    false
+                });
+            }
+            if let (Some(slot), None) = (unread.first(), self.volume.cluster.why_stopped()) {
+                tracing::error!(
+                    "block {} cannot be read, so quotas are miscounted until `allmend fsck --repair`",
+                    addr(slot)
+                );
+            }
+        }
+        stored
+    }
+
+    fn own_use(&self, quota: QuotaId) -> Amount {
+        self.with_account(quota, |account| account.used).unwrap_or_default()
+    }
+
+    fn hurry_orphans(&self, quotas: impl Iterator<Item = QuotaId>) {
+        let Some(sweep) = self.sweep.upgrade() else { return };
+        for quota in quotas {
+            let orphans = self.accounts.borrow_mut().take_orphans_to_hurry(quota);
+            orphans.into_iter().for_each(|file| sweep.hurry(file));
+        }
+    }
+
+    /// Answers the other nodes' polls. An answer waits for nothing.
+    pub fn serve_polls(self: &Rc<Self>) {
+        self.volume.serve_from(Rc::downgrade(self), QUOTA_POLL, async |quotas, asker, poll| {
+            quotas.answer(asker, poll)
+        });
+    }
+
+    fn answer(&self, asker: NodeId, Poll { used, recalls }: Poll) -> Answer {
+        let quotas = used.iter().map(|(quota, _)| *quota);
+        self.others.told.borrow_mut().extend(used.iter().map(|(quota, used)| ((asker, *quota), *used)));
+        if recalls {
+            quotas.clone().for_each(|quota| _ = self.with_account(quota, |account| account.recall()));
+            self.hurry_orphans(quotas.clone());
+        }
+        let shares =
+            quotas.clone().map(|quota| self.with_account(quota, |account| account.share())).collect();
+        let (view, told) = (self.volume.cluster.view(), self.others.told.borrow());
+        let silent = view.members.iter().filter(|member| member.standing.is_silent());
+        let keys = silent.flat_map(|member| quotas.clone().map(|quota| (member.node, quota)));
+        Answer { shares, hearsay: keys.filter_map(|key| Some((key, *told.get(&key)?))).collect() }
+    }
+}
+
+/// Whether `node` is suspected, dead or gone.
+fn is_silent(view: &View, node: NodeId) -> bool {
+    view.standing(node).is_none_or(Standing::is_silent)
+}
