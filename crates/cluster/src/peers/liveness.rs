@@ -4,11 +4,13 @@
 //! for an acknowledgement, which the peer owes by its next tick. All times are on the watch clock.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Alarm, now};
 use allmend_format::NodeId;
+use allmend_format::slot::ReservationKey;
 
 use super::Peers;
 use super::frame::Item;
@@ -127,6 +129,11 @@ impl Peers {
             _ => Port::Silent,
         };
         self.ask(peer, port).unwrap_or(Port::Silent)
+    }
+
+    /// Where the peers listen that this node has called, and their keys.
+    pub fn known_tenants(&self) -> Vec<(NodeId, (SocketAddr, ReservationKey))> {
+        self.links.borrow().iter().filter_map(|(peer, link)| Some((*peer, link.borrow().tenant?))).collect()
     }
 
     pub fn take_refusals(&self) -> Vec<NodeId> {

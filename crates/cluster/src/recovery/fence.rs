@@ -7,7 +7,7 @@
 //! take some of the victim's paths. So a fencer first leaves a note in the victim's slot. Afterwards it records
 //! the fence there, and the others go by that record.
 //!
-//! If no record comes, or the answers were not clean, or the key has no slot, the proof is a reset of the disk. So it
+//! If no record comes and the fencer no longer beats (see `fencer`), or the answers were not clean, or the key has no slot, the proof is a reset of the disk. So it
 //! is if the victim has marked its slot as draining. For one that keeps no such mark, a reset is tried if it lacks a
 //! path, and a controller may have given it an older key back.
 //! A second fencer that finds no key left to take spoils nothing, so the first one's record still ends its wait.
@@ -17,18 +17,25 @@ use std::time::Duration;
 
 use allmend_device::{Disk, Preempt};
 use allmend_env::{Bug, failpoint, now, planted, random, reached, sleep};
-use allmend_format::NodeId;
 use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
-use futures::future::try_join_all;
+use allmend_format::{NodeId, Slot};
+use futures::future::{join_all, try_join_all};
 
 use crate::Result;
 use crate::liveness::registrant::{Registrant, our_keys};
+use crate::recovery::fencer::{draw_note, sign_of_life};
 use crate::sectors::slots::Reading;
 
 /// How soon a fencer that came second looks again for the first one's record. Each pause doubles the last.
 const RECORD_POLL: Duration = Duration::from_millis(10);
 /// How long it waits for that record before it fences the victim itself.
 const RECORD_PATIENCE: Duration = Duration::from_secs(1);
+/// And how long while the first one beats. It may have given up.
+const LIVE_FENCER_PATIENCE: Duration = Duration::from_secs(10);
+
+/// Among fencers that all need a reset, the number of those who have stopped waiting doubles in this time.
+const RESET_SPACING: Duration = Duration::from_millis(200);
+const RESETS_AWAITED_MAX: u32 = 4;
 
 /// Proof that an incarnation will never write again. No journal is replayed without one.
 #[derive(Clone, Debug)]
@@ -66,7 +73,7 @@ impl Fenced {
 
 /// Fences `node` and records that in its slot. `None` if the incarnation is already over.
 pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced>> {
-    let sole = Fencers::One(random());
+    let sole = Fencers::One(draw_note(me));
     let note = |tenant: &mut Tenant| {
         if !tenant.fenced && tenant.fencers == Fencers::None {
             tenant.fencers = sole;
@@ -79,13 +86,13 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
     let key = tenant.key;
     if !tenant.fenced && tenant.fencers != sole {
         reached("another fencer was first");
-        let is_recorded = await_record(me, node, RECORD_PATIENCE).await?;
+        let is_recorded = await_fencer(me, node, tenant.fencers).await?;
         if !is_recorded && !is_listed(&me.disk, key).await? {
             reached("a fence was never recorded");
             me.check_reservation().await?;
             tokio::select! {
                 biased;
-                drained = me.disk.drain() => drained?,
+                proved = prove_by_reset(me, node) => proved?,
                 recorded = await_record(me, node, Duration::MAX) => recorded.map(drop)?,
             }
             let tenant = edit_tenant(me, node, |tenant| tenant.fenced = true).await?;
@@ -119,7 +126,7 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
         let record = |tenant: &mut Tenant| tenant.fenced |= is_proved && tenant.fencers == sole;
         if edit_tenant(me, node, record).await?.is_some_and(|tenant| !tenant.fenced) {
             reached("a fence was proved by a reset");
-            me.disk.drain().await?;
+            prove_by_reset(me, node).await?;
             edit_tenant(me, node, |tenant| tenant.fenced = true).await?;
         }
     }
@@ -140,6 +147,71 @@ async fn edit_slot(me: &Registrant, node: NodeId, change: impl Fn(&mut Tenant)) 
     me.edit_control(node.slot, change).await
 }
 
+/// Gives those who have begun to fence `node` time to finish, and more while a sole one beats. Says whether they have.
+async fn await_fencer(me: &Registrant, node: NodeId, fencers: Fencers) -> Result<bool> {
+    let look = async || match fencers {
+        Fencers::One(note) => sign_of_life(me, note).await,
+        _ => Ok(None),
+    };
+    let (began, mut last) = (me.clock.now(), look().await?);
+    while !await_record(me, node, RECORD_PATIENCE).await? {
+        let before = std::mem::replace(&mut last, look().await?);
+        if last.is_none() || last == before || me.clock.since(began) >= LIVE_FENCER_PATIENCE {
+            return Ok(false);
+        }
+        reached("a slow fencer was waited for");
+    }
+    Ok(true)
+}
+
+/// Returns once no write of `node` can land any more. Its key is gone.
+///
+/// One reset proves every fence whose key had gone before it. So where many wait for one, a single fencer sends it, and
+/// records the fences of the others.
+async fn prove_by_reset(me: &Registrant, node: NodeId) -> Result<()> {
+    let mut others = unrecorded_but_for(me, node).await?;
+    if !others.is_empty() {
+        if await_anothers_reset(me, node, others.len()).await? {
+            reached("another node's reset proved a fence");
+            return Ok(());
+        }
+        others = unrecorded_but_for(me, node).await?;
+        let keys = keys_with_own(&me.disk).await?;
+        others.retain(|(_, key)| !keys.contains(&key.0));
+        me.check_reservation().await?;
+    }
+    me.disk.drain().await?;
+    // Whoever's record fails here has a fencer of its own.
+    join_all(others.iter().map(|(other, _)| edit_tenant(me, *other, |tenant| tenant.fenced = true))).await;
+    Ok(())
+}
+
+/// The other tenants whose fences have been begun and not recorded, and their keys.
+async fn unrecorded_but_for(me: &Registrant, node: NodeId) -> Result<Vec<(NodeId, ReservationKey)>> {
+    let unrecorded = |(slot, control): (Slot, Control)| {
+        let tenant = control.tenant.as_ref().filter(|it| !it.fenced && it.fencers != Fencers::None)?;
+        Some((control.node_in(slot), tenant.key)).filter(|(other, _)| *other != node)
+    };
+    Ok(me.controls().await?.into_iter().filter_map(unrecorded).collect())
+}
+
+/// Waits for a random time, drawn so that few of so many `rivals` are early, and anew whenever the disk seems to have
+/// been reset meanwhile. Says whether the fence of `node` has been recorded.
+async fn await_anothers_reset(me: &Registrant, node: NodeId, rivals: usize) -> Result<bool> {
+    let doublings = (rivals as f64 + 1.0).log2();
+    for round in 0..RESETS_AWAITED_MAX {
+        let (session, draw) = (me.disk.session(), (1 + random() % (1 << 20)) as f64 / f64::from(1 << 20));
+        let wait = RESET_SPACING.mul_f64((doublings + draw.log2()).max(0.0));
+        if await_record(me, node, if round == 0 { wait } else { wait + RECORD_PATIENCE }).await? {
+            return Ok(true);
+        }
+        if me.disk.session() == session {
+            break;
+        }
+    }
+    Ok(false)
+}
+
 /// Gives the first fencer of `node` this much `time` to finish, and says whether it has.
 async fn await_record(me: &Registrant, node: NodeId, time: Duration) -> Result<bool> {
     let (began, mut pause) = (now(), RECORD_POLL);
@@ -147,7 +219,7 @@ async fn await_record(me: &Registrant, node: NodeId, time: Duration) -> Result<b
         if began.elapsed() >= time {
             return Ok(false);
         }
-        sleep(pause).await;
+        sleep(pause.min(time - began.elapsed().min(time))).await;
         pause = (pause * 2).min(RECORD_PATIENCE);
     }
     Ok(true)
@@ -155,12 +227,16 @@ async fn await_record(me: &Registrant, node: NodeId, time: Duration) -> Result<b
 
 /// Whether any path has `key`. It fails if this node has been fenced itself.
 async fn is_listed(disk: &Disk, key: ReservationKey) -> Result<bool> {
+    Ok(keys_with_own(disk).await?.contains(&key.0))
+}
+
+async fn keys_with_own(disk: &Disk) -> Result<Vec<u64>> {
     let keys = disk.read_keys().await?;
     if !disk.registered_key().is_some_and(|own| keys.contains(&own)) {
         reached("a fencer found itself fenced");
         return Err(allmend_device::Error::Fenced.into());
     }
-    Ok(keys.contains(&key.0))
+    Ok(keys)
 }
 
 /// Removes `key` from all its paths. True if the disk's answers show that its writes have ended.

@@ -7,6 +7,7 @@
 pub(crate) mod abandoned;
 pub(crate) mod blockage;
 pub(crate) mod fence;
+mod fencer;
 pub(crate) mod free_slots;
 pub(crate) mod lease;
 pub(crate) mod slot_lock;
@@ -20,13 +21,14 @@ use std::time::{Duration, UNIX_EPOCH};
 use allmend_env::{Instant, failpoint, now, sleep_until, wall_clock};
 use allmend_format::NodeId;
 use allmend_format::slot::Recovery;
-use allmend_format::view::{Roster, State};
+use allmend_format::view::Roster;
 use futures::future::LocalBoxFuture;
 
 use crate::liveness::registrant::Registrant;
 use crate::liveness::silence::Silence;
 use crate::recovery::fence::fence;
 use crate::recovery::slot_lock::Taking;
+use crate::view::petition::Petition;
 use crate::{Error, Fenced, Result, Timing};
 
 /// Replays a fenced node's journal, durably. It takes no lock, and may be repeated from any point.
@@ -94,6 +96,7 @@ async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence, is_replayed:
     let node = fenced.node();
     // Only the node itself could clear a suspicion, so one that stands after the fence stands for good.
     me.views.refresh().await?;
+    me.petition(&[Petition::Distrust(node)]).await?;
     me.record_in_view(|roster| roster.distrust(node)).await?;
     let distrusted = me.views.installed_at();
 
@@ -101,9 +104,12 @@ async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence, is_replayed:
     failpoint("cluster.recover.before_expire").await;
     let expire = |roster: &mut Roster| {
         if !is_replayed.get() {
-            roster.shift(node, &[&State::EVICTABLE[..], &[State::Evicted]].concat(), State::Expired);
+            Petition::Expire(node).apply(roster);
         }
     };
+    if !is_replayed.get() {
+        me.petition(&[Petition::Expire(node)]).await?;
+    }
     me.views.edit(expire).await?;
     sleep_until(distrusted + Timing::NOTICE).await;
     Ok(())
@@ -111,6 +117,7 @@ async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence, is_replayed:
 
 /// Takes out of the view an incarnation whose generation has risen.
 async fn dismiss(me: &Registrant, dead: NodeId, outcome: Recovered) -> Result<Recovered> {
+    me.petition(&[Petition::Remove(dead)]).await?;
     me.record_in_view(|roster| roster.remove(dead)).await?;
     Ok(outcome)
 }

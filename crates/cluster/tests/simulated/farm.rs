@@ -74,6 +74,8 @@ pub struct Farm {
     pub chatter: Cell<Option<Duration>>,
     /// Whether the nodes that mount from now on say that they will rejoin.
     pub rejoins: Cell<bool>,
+    /// How many others each node calls when it sees a new view, as the keepers of the lock table do.
+    pub keepers_called: Cell<usize>,
 }
 
 impl Farm {
@@ -99,6 +101,7 @@ impl Farm {
             replays_fail: Cell::default(),
             chatter: Cell::new(Some(ms(20))),
             rejoins: Cell::default(),
+            keepers_called: Cell::default(),
         });
         format_disk(&farm.connect().await, &farm.superblock).await.unwrap();
         farm.disk.poke(0, &farm.superblock.encode());

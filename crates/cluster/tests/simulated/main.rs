@@ -5,6 +5,7 @@
 
 mod chaos;
 mod copies;
+mod crowds;
 mod early_fences;
 mod exclusive;
 mod failovers;

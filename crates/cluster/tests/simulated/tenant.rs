@@ -191,6 +191,11 @@ async fn check_views(farm: &Farm, cluster: &Cluster) {
                 member.node
             );
         }
+        let active = Vec::from_iter(view.active());
+        let after_me = active.iter().cycle().skip(active.partition_point(|node| *node <= cluster.me()));
+        after_me
+            .take(farm.keepers_called.get())
+            .for_each(|node| drop(cluster.call(*node, ECHO, Bytes::new())));
         last = view;
         views.changed().await.unwrap();
     }

@@ -50,6 +50,8 @@ struct Entry {
     /// Absent while it is being polled, and for the future given to `block_on`.
     body: Option<(BoxedFuture, Waker)>,
     queued: bool,
+    /// Set when its host's processor has come round to it.
+    has_processor: bool,
     aborted: bool,
 }
 
@@ -115,7 +117,8 @@ impl World {
             tasks.entries.len() - 1
         });
         let id = TaskId { serial, index };
-        tasks.entries[index] = Some(Entry { id, host, body: None, queued: true, aborted: false });
+        tasks.entries[index] =
+            Some(Entry { id, host, body: None, queued: true, has_processor: false, aborted: false });
         tasks.ready.push(id);
         (id, Arc::new(TaskWaker(id, Run::current())).into())
     }
@@ -132,6 +135,13 @@ impl World {
             let Some(entry) = self.tasks.get(id) else { continue };
             if self.machines[entry.host.index()].paused {
                 self.tasks.parked.push(id);
+                continue;
+            }
+            if let Some(processor) = self.machines[entry.host.index()].processor
+                && !std::mem::take(&mut entry.has_processor)
+            {
+                let host = entry.host;
+                self.await_processor(processor, host, id);
                 continue;
             }
             entry.queued = false;
@@ -157,6 +167,13 @@ impl World {
             match event.remove() {
                 Event::Wake(waker) => waker.wake(),
                 Event::Deliver(end) => self.deliver(end),
+                Event::Turn(processor) => {
+                    if let Some(entry) = self.take_turn(processor).and_then(|id| self.tasks.get(id)) {
+                        entry.has_processor = true;
+                        let id = entry.id;
+                        self.tasks.ready.push(id);
+                    }
+                }
             }
         }
     }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use super::executor::{Timer, spawn_on};
+use super::processor::Processor;
 use super::world::with;
 use crate::time::nanos;
 use crate::{Instant, Task};
@@ -45,6 +46,7 @@ pub(super) struct Machine {
     pub(super) powered: bool,
     pub(super) running: bool,
     pub(super) paused: bool,
+    pub(super) processor: Option<Processor>,
     exit_hooks: Vec<Box<dyn FnOnce()>>,
 }
 
@@ -58,6 +60,7 @@ impl Machine {
             powered: true,
             running: true,
             paused: false,
+            processor: None,
             exit_hooks: Vec::new(),
         }
     }

@@ -1,7 +1,8 @@
 //! A deterministic simulator: many hosts on one thread, in virtual time.
 //!
 //! One seed decides the order of ready tasks, every latency and every [`random`](crate::random) number,
-//! so the same seed gives the same run. Time jumps from one event to the next; computing takes none.
+//! so the same seed gives the same run. Time jumps from one event to the next; computing takes none,
+//! unless a host is given a [`Processor`].
 //! Each thread can run a simulation of its own.
 //!
 //! ```
@@ -21,6 +22,7 @@ mod executor;
 mod host;
 mod log;
 mod network;
+mod processor;
 mod random;
 pub(crate) mod socket;
 mod world;
@@ -34,6 +36,7 @@ pub(crate) use host::{at_exit, failpoint};
 pub use network::{
     Network, break_connections, cut, drop_large_packets, mend, mend_all, set_link_delay, set_network,
 };
+pub use processor::Processor;
 use world::{World, with};
 pub(crate) use world::{is_running, try_with};
 

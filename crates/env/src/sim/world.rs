@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use super::executor::Tasks;
 use super::host::{FailpointHook, Host, Machine};
 use super::network::{EndId, Wires};
+use super::processor::{Processor, RunQueue};
 use super::random::{Random, mix};
 use crate::Instant;
 
@@ -29,6 +30,8 @@ pub(super) enum Event {
     Wake(Waker),
     /// The oldest segment that this end has sent arrives.
     Deliver(EndId),
+    /// This processor is free for its next task.
+    Turn(Processor),
 }
 
 /// When an event is due, and a serial number that orders those due together.
@@ -43,6 +46,7 @@ pub(crate) struct World {
     serial: u64,
     pub(super) tasks: Tasks,
     pub(super) machines: Vec<Machine>,
+    pub(super) processors: Vec<RunQueue>,
     /// The host whose code is running.
     pub(super) current: Host,
     pub(super) wires: Wires,
@@ -65,6 +69,7 @@ impl World {
             serial: 0,
             tasks: Tasks::default(),
             machines: vec![Machine::new("main", [10, 255, 255, 254].into())],
+            processors: Vec::new(),
             current: Host::MAIN,
             wires: Wires::default(),
             failpoint_hook: None,

@@ -1,0 +1,98 @@
+//! Writing many deaths into few views.
+//!
+//! When a rack of a large cluster dies, a hundred watchers and guardians each want to change the view. Only one can win
+//! each race, and every view is work for every member. So in such times they *petition* the first member, the *clerk*,
+//! which writes all that has gathered at a pace that the cluster can follow. Whoever gets no result writes for itself.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{reached, sleep, timeout};
+use allmend_format::view::Roster;
+use allmend_format::{Feature, NodeId};
+use bytes::Bytes;
+use tokio::sync::Notify;
+
+use crate::cluster::Node;
+use crate::liveness::registrant::Registrant;
+use crate::view::petition::Petition;
+use crate::{Channel, Result};
+
+const PETITIONS: Channel = Channel(3);
+
+/// Among so few, a race is over sooner than a connection to the clerk is made.
+const RACERS_MAX: usize = 96;
+
+/// After each view the clerk waits this long for each member.
+const PAUSE_PER_MEMBER: Duration = Duration::from_micros(40);
+
+impl Registrant {
+    /// In a large cluster, tries to get these changes into the view without a race. The caller then makes what is missing.
+    pub async fn petition(&self, petitions: &[Petition]) -> Result<()> {
+        let is_granted = |roster: &Roster| petitions.iter().all(|petition| petition.is_granted(roster));
+        if self.clerk().is_some() && self.views.installed_at().elapsed() >= self.timing.beat * 2 {
+            let grant = |roster: &mut Roster| petitions.iter().for_each(|petition| petition.apply(roster));
+            if self.views.try_edit(1, grant).await?.is_none() {
+                self.views.refresh().await?;
+            }
+        }
+        let mut asked = None;
+        // A clerk that has died with the rest is soon replaced, since its own watchers do not wait for it.
+        while let Some(clerk) = self.clerk().filter(|clerk| asked.replace(*clerk) != Some(*clerk))
+            && !is_granted(&self.views.roster())
+            && !petitions.contains(&Petition::Distrust(clerk))
+            && let Some(send) = self.to_clerk.get()
+        {
+            send(clerk, Petition::encode(petitions));
+            let patience = self.timing.suspect_after + self.clock.lateness() * 2;
+            let is_settled = |roster: &Roster| is_granted(roster) || !roster.trusts(clerk);
+            let _ = timeout(patience, self.views.wait_for(is_settled)).await;
+        }
+        Ok(())
+    }
+
+    /// Whom to petition, if the cluster is large and this node is a member.
+    pub fn clerk(&self) -> Option<NodeId> {
+        let roster = self.views.roster();
+        let is_large = roster.members().nth(RACERS_MAX).is_some();
+        let is_known = self.to_clerk.get().is_some() && self.features.get().is_active(Feature::EarlyFences);
+        let first = roster.members().find(|(_, state)| state.is_trusted());
+        first.filter(|_| is_large && is_known).map(|(node, _)| node)
+    }
+}
+
+/// Lets this member send petitions, and grants those that it gets. Runs for as long as the node does.
+pub(crate) async fn serve_as_clerk(node: Rc<Node>) {
+    let Node { me, peers, .. } = &*node;
+    let sender = Rc::downgrade(peers);
+    let send = move |clerk, bytes| {
+        sender.upgrade().iter().for_each(|peers| peers.send(clerk, PETITIONS, Bytes::clone(&bytes)))
+    };
+    let _ = me.to_clerk.set(Box::new(send));
+
+    let desk = Rc::new((RefCell::new(BTreeSet::new()), Notify::new()));
+    let inbox = desk.clone();
+    let receive = move |from: NodeId, mut bytes: Bytes| {
+        inbox.0.borrow_mut().extend(std::iter::from_fn(|| Petition::decode(&mut bytes)).map(|it| (it, from)));
+        inbox.1.notify_one();
+    };
+    peers.router.on_message(PETITIONS, Rc::new(receive));
+    loop {
+        desk.1.notified().await;
+        let petitions = desk.0.take();
+        let grant = |roster: &mut Roster| {
+            for (petition, from) in &petitions {
+                // A suspect's word counts for nothing, so someone is always left who is trusted.
+                if !matches!(petition, Petition::Distrust(_)) || roster.trusts(*from) {
+                    petition.apply(roster);
+                }
+            }
+        };
+        if let Ok(true) = me.views.edit(grant).await {
+            reached("the clerk wrote a view for others");
+            sleep(PAUSE_PER_MEMBER * me.views.view().members.len() as u32).await;
+        }
+    }
+}

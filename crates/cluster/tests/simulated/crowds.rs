@@ -1,0 +1,147 @@
+//! A thousand nodes on slow processors and a slow disk. Overload may cost time, but no healthy node its place.
+//!
+//! `ALLMEND_NODES` and `ALLMEND_STEP_US` try other sizes and speeds, and `--nocapture` shows the figures.
+
+use std::cell::Cell;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_cluster::Standing;
+use allmend_disk::Faults;
+use allmend_env::sim::{self, Host, Processor};
+use allmend_env::sleep;
+
+use crate::farm::{Farm, ms, simulate};
+
+/// So many nodes share a processor.
+const NODES_PER_PROCESSOR: usize = 32;
+const RACK: usize = 64;
+
+fn setting(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().expect(name))
+}
+
+struct Crowd {
+    farm: Rc<Farm>,
+    nodes: usize,
+    /// The number of the view, and the resets of the disk, when the last figures were given.
+    counted: Cell<(u64, u64)>,
+}
+
+impl Crowd {
+    /// Nothing is mounted yet. Idle, the nodes will keep a third of each processor busy, and of the disk's.
+    async fn new(rejoins: bool, faults: Faults) -> Self {
+        let (nodes, step_us) = (setting("ALLMEND_NODES", 1024) as usize, setting("ALLMEND_STEP_US", 50));
+        let farm = Farm::format(nodes as u16).await;
+        farm.rejoins.set(rejoins);
+        farm.chatter.set(None);
+        farm.keepers_called.set(3);
+        farm.disk.set_faults(Faults { latency_us: 2000, jitter_us: 2000, ..faults });
+        Processor::new(Duration::from_nanos(step_us * 40 * 1024 / nodes as u64)).carry(farm.disk.host());
+        for first in (0..nodes).step_by(NODES_PER_PROCESSOR) {
+            let processor = Processor::new(Duration::from_micros(step_us));
+            (first..first + NODES_PER_PROCESSOR).for_each(|index| processor.carry(farm.host(index)));
+        }
+        Self { farm, nodes, counted: Cell::default() }
+    }
+
+    /// Starts these nodes at once, and gives the time until all are members in good standing.
+    async fn start(&self, indexes: Range<usize>) -> Duration {
+        let mounts = Vec::from_iter(indexes.map(|index| self.farm.mount(index)));
+        let is_whole = || {
+            assert!(mounts.iter().all(|mount| !mount.has_ended()), "a healthy node was fenced");
+            mounts.iter().all(|mount| mount.is_member()) && self.is_down_to(self.nodes)
+        };
+        self.until("all have mounted", is_whole).await
+    }
+
+    /// Whether node 0 sees just so many members, and all are active.
+    fn is_down_to(&self, count: usize) -> bool {
+        let view = self.farm.node(0).view();
+        view.members.len() == count && view.members.iter().all(|member| member.standing == Standing::Active)
+    }
+
+    async fn until(&self, what: &str, condition: impl Fn() -> bool) -> Duration {
+        let began = sim::elapsed();
+        while !condition() {
+            assert!(sim::elapsed() - began < Duration::from_secs(60), "waited in vain until {what}");
+            sleep(ms(20)).await;
+        }
+        let took = sim::elapsed() - began;
+        let now = (self.farm.node(0).view().number, self.farm.disk.counters().resets);
+        let (views, resets) = self.counted.replace(now);
+        let members = self.farm.members().into_iter().map(|index| self.farm.node(index).stats());
+        let (wrong, connections) =
+            members.fold((0, 0), |sum, it| (sum.0 + it.suspicions_cleared, sum.1 + it.connections));
+        println!(
+            "{what} after {took:.2?}, {} views and {} resets; so far {wrong} wrong suspicions and {} connections",
+            now.0 - views,
+            now.1 - resets,
+            connections / 2
+        );
+        took
+    }
+
+    /// Lets things calm down, and checks that just `count` nodes still have their places.
+    async fn rest(&self, count: usize) {
+        sleep(ms(10_000)).await;
+        assert_eq!(self.farm.members().len(), count, "a healthy node was fenced");
+    }
+
+    fn last_rack(&self) -> Range<usize> {
+        self.nodes - RACK..self.nodes
+    }
+}
+
+#[test]
+fn all_start_at_once_lose_a_rack_and_get_it_back() {
+    for (rejoins, fault, bound) in
+        [(true, Host::pause as fn(Host), ms(1000)), (false, Host::power_off, ms(4000))]
+    {
+        simulate(1, async || {
+            let crowd = Crowd::new(rejoins, Faults::default()).await;
+            assert!(crowd.start(0..crowd.nodes).await < ms(30_000));
+            crowd.rest(crowd.nodes).await;
+
+            crowd.last_rack().for_each(|index| fault(crowd.farm.host(index)));
+            let took = crowd.until("the rack is gone", || crowd.is_down_to(crowd.nodes - RACK)).await;
+            assert!(took < bound, "it took {took:?}");
+            crowd.last_rack().for_each(|index| crowd.farm.host(index).kill());
+            crowd.start(crowd.last_rack()).await;
+            crowd.rest(crowd.nodes).await;
+        });
+    }
+}
+
+#[test]
+fn all_come_back_from_a_blackout() {
+    // On a disk of an unknown vendor, so many registrations leave a reset as the only proof of a fence.
+    for preempts_without_waiting in [false, true] {
+        simulate(1, async || {
+            let crowd = Crowd::new(true, Faults { preempts_without_waiting, ..Faults::default() }).await;
+            crowd.start(0..crowd.nodes).await;
+            (0..crowd.nodes).for_each(|index| crowd.farm.host(index).kill());
+            assert!(crowd.start(0..crowd.nodes).await < ms(30_000));
+            crowd.rest(crowd.nodes).await;
+            let resets = crowd.farm.disk.counters().resets;
+            assert!(resets <= if preempts_without_waiting { 32 } else { 0 }, "{resets} resets");
+        });
+    }
+}
+
+#[test]
+fn a_nearly_even_split_leaves_the_larger_side_whole() {
+    simulate(1, async || {
+        let crowd = Crowd::new(false, Faults::default()).await;
+        crowd.start(0..crowd.nodes).await;
+        crowd.rest(crowd.nodes).await;
+        let many = crowd.nodes / 2 + 1;
+        for (a, b) in (0..many).flat_map(|a| (many..crowd.nodes).map(move |b| (a, b))) {
+            sim::cut(crowd.farm.host(a), crowd.farm.host(b));
+        }
+        crowd.until("the smaller side is gone", || crowd.is_down_to(many)).await;
+        crowd.rest(many).await;
+        assert!(crowd.farm.members().into_iter().eq(0..many));
+    });
+}
