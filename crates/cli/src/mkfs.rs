@@ -19,7 +19,7 @@ Examples:
 pub struct Args {
     #[command(flatten)]
     disk: DiskArgs,
-    /// How many nodes can mount it at once, up to 1024. `allmend grow` can add more. [default: to suit the disk]
+    /// How many nodes can mount it at once, up to 2048. `allmend grow` can add more. [default: to suit the disk]
     #[arg(long, value_name = "N")]
     slots: Option<u16>,
     /// The size of each slot's journal, from 4M. [default: 256M, or less on a small disk]
@@ -49,6 +49,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         superblock.slots,
         shown(superblock.journal_blocks.into()),
     );
+    if superblock.space_blocks() < superblock.blocks / 4 * 3 {
+        println!(
+            "The slots take over a quarter of the disk. Fewer would leave more for files, and `allmend grow` can add more later."
+        );
+    }
     println!("Mount it on each node with: allmend mount {url} DIR");
     Ok(ExitCode::SUCCESS)
 }

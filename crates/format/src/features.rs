@@ -29,6 +29,9 @@ pub(crate) const MOVED_SECTORS: U64 = U64::new(1);
 /// Among the incompatible features: the superblock has a stand-in (see `moved`).
 pub(crate) const MOVED_SUPERBLOCK: U64 = U64::new(2);
 
+/// Among the incompatible features: the volume has room for over 1,024 slots, and a second set of tables (see `geometry`).
+pub(crate) const WIDE: U64 = U64::new(1 << 6);
+
 /// An addition that `allmend features enable` can give to an existing volume. A new volume has them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Feature {
@@ -154,7 +157,10 @@ impl Features {
     /// Those that this program knows.
     pub const KNOWN: Self = Self {
         incompatible: U64::new(
-            Self::OF_NEW_VOLUMES.incompatible.get() | MOVED_SECTORS.get() | MOVED_SUPERBLOCK.get(),
+            Self::OF_NEW_VOLUMES.incompatible.get()
+                | MOVED_SECTORS.get()
+                | MOVED_SUPERBLOCK.get()
+                | WIDE.get(),
         ),
         read_only: QUOTA_FILE,
         ..Self::OF_NEW_VOLUMES
@@ -253,7 +259,7 @@ mod tests {
 
     #[test]
     fn each_feature_has_flags_and_a_name_of_its_own() {
-        assert_eq!(Features::KNOWN.incompatible.get().count_ones() as usize, Feature::ALL.len() + 2);
+        assert_eq!(Features::KNOWN.incompatible.get().count_ones() as usize, Feature::ALL.len() + 3);
         for feature in Feature::ALL {
             assert_eq!(feature.to_string().to_uppercase().replace('-', "_").parse(), Ok(*feature));
         }

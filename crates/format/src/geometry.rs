@@ -2,7 +2,7 @@
 //!
 //! In order, the disk holds: the superblock; the view; the control, heartbeat and journal-head
 //! sectors of all slots; the keepers of each lock partition; the table of bad sectors, and their spares;
-//! the first page of each ledger; the group
+//! on a wide volume, the view's pages and the three tables for its upper slots; the first page of each ledger; the group
 //! headers; the root inode; each slot's journal and further ledger pages; the groups; and, last, a copy
 //! of the superblock. What is scanned together lies together, so that one read covers it. The tables of
 //! ledger pages and group headers have unused room at their ends, for the volume to grow (see `growth`).
@@ -12,17 +12,24 @@ use std::ops::Range;
 use crate::group::BITMAP_BLOCKS;
 use crate::growth::Annex;
 use crate::remap::SPARE_SECTORS;
-use crate::{BLOCK_BYTES, BlockAddr, Extent, FileId, GroupId, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
+use crate::view::PAGE_SLOTS;
+use crate::{BLOCK_BYTES, BlockAddr, Extent, FileId, GroupId, SECTOR_BYTES, Slot, Superblock, TABLE_SLOTS};
 
 const VIEW: Extent = Extent { start: BlockAddr(1), blocks: 32 };
-const SECTOR_TABLE_BLOCKS: u64 = (SLOTS_MAX as usize * SECTOR_BYTES / BLOCK_BYTES) as u64;
+const SECTOR_TABLE_BLOCKS: u64 = (TABLE_SLOTS as usize * SECTOR_BYTES / BLOCK_BYTES) as u64;
 const CONTROLS: u64 = VIEW.start.0 + VIEW.blocks;
 const HEARTBEATS: u64 = CONTROLS + SECTOR_TABLE_BLOCKS;
 const JOURNAL_HEADS: u64 = HEARTBEATS + SECTOR_TABLE_BLOCKS;
 const KEEPERS: u64 = JOURNAL_HEADS + SECTOR_TABLE_BLOCKS;
 const REMAP_TABLE: u64 = KEEPERS + SECTOR_TABLE_BLOCKS;
 pub(crate) const SPARES: u64 = REMAP_TABLE + 1;
-const LEDGER_HEADS: u64 = SPARES + SPARE_SECTORS * SECTOR_BYTES as u64 / BLOCK_BYTES as u64;
+const SPARES_END: u64 = SPARES + SPARE_SECTORS * SECTOR_BYTES as u64 / BLOCK_BYTES as u64;
+
+/// What a wide volume adds comes after all that has the same place on every volume.
+const TABLE_PAGES: usize = TABLE_SLOTS as usize / PAGE_SLOTS;
+const UPPER_PAGES: u64 = SPARES_END;
+const UPPER_CONTROLS: u64 = UPPER_PAGES + (TABLE_PAGES * SECTOR_BYTES / BLOCK_BYTES) as u64;
+const UPPER_END: u64 = UPPER_CONTROLS + KEEPERS - CONTROLS;
 
 impl Superblock {
     /// Where the copy of the superblock is.
@@ -37,7 +44,20 @@ impl Superblock {
 
     /// Where sector number `index` of the view is. The head is the first, and the pages follow.
     pub fn view_offset(&self, index: usize) -> u64 {
-        self.place_of(VIEW.start.offset() + (index * SECTOR_BYTES) as u64)
+        let (start, index) = match index.checked_sub(1 + TABLE_PAGES) {
+            Some(upper) => (BlockAddr(UPPER_PAGES), upper),
+            None => (VIEW.start, index),
+        };
+        self.place_of(start.offset() + (index * SECTOR_BYTES) as u64)
+    }
+
+    /// Whether it has room for more slots than one table holds.
+    pub fn is_wide(&self) -> bool {
+        self.slots_max > TABLE_SLOTS
+    }
+
+    fn ledger_heads(&self) -> BlockAddr {
+        BlockAddr(if self.is_wide() { UPPER_END } else { SPARES_END })
     }
 
     /// Every slot, in order.
@@ -48,11 +68,6 @@ impl Superblock {
     /// Every slot that has a control sector and a place in the view, those yet to be added included.
     pub fn possible_slots(&self) -> impl Iterator<Item = Slot> + use<> {
         (0..self.slots_max).map(Slot)
-    }
-
-    /// The length of the table of control sectors, and of that of heartbeats.
-    pub fn sector_table_bytes(&self) -> usize {
-        usize::from(self.slots_max) * SECTOR_BYTES
     }
 
     /// Where the control sector of `slot` is.
@@ -87,7 +102,7 @@ impl Superblock {
 
     /// The bytes that take the place of bad sectors.
     pub fn spare_area(&self) -> Range<u64> {
-        BlockAddr(SPARES).offset()..BlockAddr(LEDGER_HEADS).offset()
+        BlockAddr(SPARES).offset()..BlockAddr(SPARES_END).offset()
     }
 
     /// The bytes that hold the journal of `slot`: its ring, and in the last sector a copy of its head.
@@ -99,7 +114,7 @@ impl Superblock {
     /// Where the ledger of `slot` has its page number `page`.
     pub fn ledger_page(&self, slot: Slot, page: u32) -> BlockAddr {
         match page {
-            0 => BlockAddr(LEDGER_HEADS + u64::from(slot.0)),
+            0 => self.ledger_heads() + u64::from(slot.0),
             _ => self.slot_start(slot) + u64::from(self.journal_blocks + page - 1),
         }
     }
@@ -111,7 +126,7 @@ impl Superblock {
 
     /// Where the header of `group` is.
     pub fn group_header(&self, group: GroupId) -> BlockAddr {
-        BlockAddr(LEDGER_HEADS + u64::from(self.slots_max) + u64::from(group.0))
+        self.ledger_heads() + u64::from(self.slots_max) + u64::from(group.0)
     }
 
     /// How many bitmaps each group has.
@@ -187,5 +202,12 @@ impl Superblock {
 }
 
 fn sector_in(table: u64, slot: Slot) -> u64 {
-    BlockAddr(table).offset() + u64::from(slot.0) * SECTOR_BYTES as u64
+    let table = if slot.0 < TABLE_SLOTS { table } else { table - CONTROLS + UPPER_CONTROLS };
+    BlockAddr(table).offset() + u64::from(slot.0 % TABLE_SLOTS) * SECTOR_BYTES as u64
+}
+
+/// Splits `slots` into those parts whose sectors lie together.
+pub fn by_table(slots: Range<u16>) -> impl Iterator<Item = Range<u16>> {
+    let parts = [slots.start..slots.end.min(TABLE_SLOTS), slots.start.max(TABLE_SLOTS)..slots.end];
+    parts.into_iter().filter(|part| !part.is_empty())
 }

@@ -142,7 +142,7 @@ impl FileId {
     const BLOCK_BITS: u32 = 48;
 
     /// Stands for the creator of a file that no node made. It is in every volume's root, so it cannot follow
-    /// [`SLOTS_MAX`](crate::SLOTS_MAX): a volume that has this slot must start it at generation 1.
+    /// [`SLOTS_MAX`](crate::SLOTS_MAX). No node has it, since every slot starts at generation 1.
     const NO_CREATOR: NodeId = NodeId { slot: Slot(1024), generation: 0 };
 
     /// The id of a file made by `creator`, with its inode at `block`.

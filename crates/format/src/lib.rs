@@ -32,6 +32,7 @@ pub mod view;
 
 pub use block::{Block, BlockKind, Damage};
 pub use features::{Feature, Features};
+pub use geometry::by_table;
 pub use growth::GrowthError;
 pub use ids::{BlockAddr, Extent, FileId, GroupId, NodeId, Owner, Slot, VolumeId};
 pub use plan::{Plan, PlanError};
@@ -48,7 +49,10 @@ pub const BLOCK_BYTES: usize = 4096;
 pub const SECTOR_BYTES: usize = 512;
 
 /// The most nodes that can mount one volume.
-pub const SLOTS_MAX: u16 = 1024;
+pub const SLOTS_MAX: u16 = 2048;
+
+/// How many slots one table of sectors has. A volume that can have more is *wide*, and has a second table of each kind.
+pub const TABLE_SLOTS: u16 = 1024;
 
 /// The CRC32C of `bytes`. It is only for sectors in places that never hold a user's bytes: see [`SealKey`].
 pub fn checksum(bytes: &[u8]) -> u32 {

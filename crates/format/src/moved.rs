@@ -78,7 +78,7 @@ impl Superblock {
 mod tests {
     use super::*;
     use crate::view::{Roster, lobby_sector};
-    use crate::{Plan, SLOTS_MAX, Slot, slot::ReservationKey};
+    use crate::{Plan, Slot, TABLE_SLOTS, slot::ReservationKey};
 
     #[test]
     fn a_new_volume_has_no_feature_that_would_shut_out_an_earlier_release() {
@@ -88,9 +88,10 @@ mod tests {
 
     #[test]
     fn a_sector_can_move_again_and_again_and_stays_clear_of_the_view_and_the_lobby() {
-        let plan = Plan { slots: Some(SLOTS_MAX), journal_bytes: None };
+        // The most slots whose pages all lie in the view's area.
+        let plan = Plan { slots: Some(TABLE_SLOTS - 256), journal_bytes: None };
         let mut superblock = Superblock::plan(1 << 40, plan, || 1).unwrap();
-        let free = superblock.view_offset(Roster::sectors(&superblock))
+        let free = superblock.view_offset(Roster::sectors(&superblock) - 1) + SECTOR
             ..lobby_sector(&superblock, ReservationKey(0)).1;
         for _ in 0..MOVED_SECTORS_MAX {
             let place = superblock.move_sector(superblock.control_offset(Slot(3))).unwrap();

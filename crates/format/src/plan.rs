@@ -1,8 +1,9 @@
 //! Choosing a new volume's slots, journals and groups, to suit the disk and what `mkfs` was asked for.
 
+use crate::features::WIDE;
 use crate::group::{BITMAP_BLOCKS, BITMAPS_MAX};
 use crate::superblock::GROUPS_MAX;
-use crate::{BLOCK_BYTES, Features, SLOTS_MAX, SealKey, Superblock, VolumeId};
+use crate::{BLOCK_BYTES, Features, SLOTS_MAX, SealKey, Superblock, TABLE_SLOTS, VolumeId};
 
 const MIB: u64 = 1 << 20;
 
@@ -70,10 +71,13 @@ impl Superblock {
             open_slots: slots,
             open_groups: 0,
             // Enough to spread the lock table evenly over a full cluster.
-            partitions: (4 * slots).min(SLOTS_MAX),
+            partitions: (4 * slots).min(TABLE_SLOTS),
             annexes: Vec::new(),
             spare: [0; _],
         };
+        if superblock.is_wide() {
+            superblock.features.incompatible |= WIDE;
+        }
         let room = |superblock: &Self| (superblock.blocks - 1).saturating_sub(superblock.end().0);
         let free = room(&superblock);
         if free < 16 * MIB / BLOCK_BYTES as u64 {
@@ -94,6 +98,41 @@ mod tests {
 
     use super::*;
     use crate::GroupId;
+
+    #[test]
+    fn no_two_coordinating_sectors_of_the_widest_volume_share_a_place_and_the_lower_keep_theirs() {
+        let plan = |slots| {
+            Superblock::plan(1 << 40, Plan { slots: Some(slots), journal_bytes: None }, || 1).unwrap()
+        };
+        let places = |volume: &Superblock| {
+            let of_slot = |slot| {
+                [volume.control_offset(slot), volume.heartbeat_offset(slot), volume.journal_head_offset(slot)]
+            };
+            let view = (0..crate::view::Roster::sectors(volume)).map(|index| volume.view_offset(index));
+            let rest = volume.stand_ins().chain(volume.spare_area()).filter(|at| at % 512 == 0);
+            let keepers = (0..volume.partitions()).map(|partition| volume.keepers_offset(partition));
+            Vec::from_iter(volume.possible_slots().flat_map(of_slot).chain(view).chain(keepers).chain(rest))
+        };
+        let (narrow, wide) = (plan(768), plan(SLOTS_MAX));
+        let all = std::collections::BTreeSet::from_iter(places(&wide));
+        assert_eq!(all.len(), places(&wide).len());
+        assert!(all.last().unwrap() < &wide.ledger_page(crate::Slot(0), 0).offset());
+        assert!(places(&narrow).iter().all(|place| all.contains(place)));
+        assert_eq!(
+            (narrow.features, narrow.ledger_page(crate::Slot(0), 0).0),
+            (Features::OF_NEW_VOLUMES, 802)
+        );
+    }
+
+    #[test]
+    fn journals_take_at_most_an_eighth_unless_the_slots_asked_for_allow_no_smaller_ones() {
+        for (disk_bytes, slots) in
+            [(256 << 20, None), (10 << 30, None), (64 << 30, Some(SLOTS_MAX)), (200 << 40, Some(SLOTS_MAX))]
+        {
+            let volume = Superblock::plan(disk_bytes, Plan { slots, journal_bytes: None }, || 1).unwrap();
+            assert!(u64::from(volume.slots) * u64::from(volume.journal_blocks) <= volume.blocks / 8);
+        }
+    }
 
     proptest! {
         #[test]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{InSector, NodeId, Protocols, SLOTS_MAX, Slot, Traits};
+use crate::{InSector, NodeId, Protocols, SLOTS_MAX, Slot, TABLE_SLOTS, Traits};
 
 /// The longest name that a node can have.
 pub const NAME_BYTES_MAX: usize = 64;
@@ -299,14 +299,14 @@ pub struct Reach {
     pub answered: SlotSet,
 }
 
-/// A set of slots.
+/// A set of the lower slots. A wide volume has no use for it, since it allows a [`Sample`].
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SlotSet([u64; SLOTS_MAX as usize / 64]);
+pub struct SlotSet([u64; TABLE_SLOTS as usize / 64]);
 
 impl SlotSet {
     /// Adds `slot`.
     pub fn insert(&mut self, slot: Slot) {
-        self.0[usize::from(slot.0 / 64)] |= 1 << (slot.0 % 64);
+        self.0.get_mut(usize::from(slot.0 / 64)).into_iter().for_each(|word| *word |= 1 << (slot.0 % 64));
     }
 
     /// Whether `slot` is in the set.

@@ -8,9 +8,10 @@ use bytes::Bytes;
 use zerocopy::little_endian::{U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+use crate::features::WIDE;
 use crate::group::{BITMAP_BLOCKS, BITMAPS_MAX};
 use crate::growth::{ANNEXES_MAX, Annex};
-use crate::{BLOCK_BYTES, Features, SECTOR_BYTES, SLOTS_MAX, SealKey, VolumeId, checksum};
+use crate::{BLOCK_BYTES, Features, SECTOR_BYTES, SLOTS_MAX, SealKey, TABLE_SLOTS, VolumeId, checksum};
 
 const MAGIC: [u8; 8] = *b"Allmend\0";
 /// It is not meant to rise again: additions are [`Features`].
@@ -212,7 +213,8 @@ impl Superblock {
     fn adds_up(&self) -> bool {
         [1, self.open_slots, self.slots, self.slots_max, SLOTS_MAX].is_sorted()
             && [1, self.open_groups, self.groups, self.groups_max, GROUPS_MAX].is_sorted()
-            && (1..=SLOTS_MAX).contains(&self.partitions)
+            && self.is_wide() == (self.features.incompatible & WIDE == WIDE)
+            && (1..=TABLE_SLOTS).contains(&self.partitions)
             && self
                 .annexes
                 .is_sorted_by(|a, b| a.first_slot < b.first_slot && a.groups_before <= b.groups_before)

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bypass::{BYPASSES_MAX, Bypass};
 use crate::slot::{Control, ReservationKey};
-use crate::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, Traits};
+use crate::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, TABLE_SLOTS, Traits};
 
 /// The most changes that the head holds.
 pub const CHANGES_MAX: usize = 48;
@@ -311,7 +311,8 @@ impl Roster {
 pub fn lobby_sector(superblock: &Superblock, key: ReservationKey) -> (u16, u64) {
     let index = key.0 % LOBBY_SECTORS;
     // Numbered past the slots, whose heartbeats have the same form.
-    (SLOTS_MAX + index as u16, superblock.view_area().start + (LOBBY_START + index) * SECTOR_BYTES as u64)
+    let first = if superblock.is_wide() { SLOTS_MAX } else { TABLE_SLOTS };
+    (first + index as u16, superblock.view_area().start + (LOBBY_START + index) * SECTOR_BYTES as u64)
 }
 
 #[cfg(test)]
@@ -352,7 +353,10 @@ mod tests {
         };
         let roster = Roster { head, entries: vec![entry; SLOTS_MAX.into()] };
         assert_eq!(Roster::decode(&sectors(&roster, &roster), &superblock), Some(roster));
-        assert!(Roster::sectors(&superblock) as u64 <= LOBBY_START);
+        let lobby = lobby_sector(&superblock, ReservationKey(0)).1..superblock.view_area().end;
+        assert!(
+            (0..Roster::sectors(&superblock)).all(|index| !lobby.contains(&superblock.view_offset(index)))
+        );
         let (_, last) = lobby_sector(&superblock, ReservationKey(LOBBY_SECTORS - 1));
         assert_eq!(last + SECTOR_BYTES as u64, superblock.view_area().end);
     }

@@ -5,7 +5,7 @@
 use allmend_device::Disk;
 use allmend_format::slot::Control;
 use allmend_format::{
-    BLOCK_BYTES, Block, InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock, SuperblockError, VolumeId,
+    BLOCK_BYTES, Block, InSector, SECTOR_BYTES, Slot, Superblock, SuperblockError, TABLE_SLOTS, VolumeId,
 };
 
 const KIB: usize = 1024;
@@ -54,7 +54,7 @@ pub async fn find(disk: &Disk, layout: &Superblock) -> Result<Option<&'static st
 /// that was cut short leaves them unused.
 async fn was_mounted(disk: &Disk, layout: &Superblock, start: &[u8]) -> Result<bool, allmend_device::Error> {
     let (controls, _) = start[layout.control_offset(Slot(0)) as usize..].as_chunks::<SECTOR_BYTES>();
-    let has_used_slot = (0..SLOTS_MAX)
+    let has_used_slot = (0..TABLE_SLOTS)
         .zip(controls)
         .filter_map(|(slot, sector)| Control::decode(sector, VolumeId::of_sector(sector), slot))
         .any(|control| control.generation > 1 || control.tenant.is_some());

@@ -218,15 +218,21 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
 
 /// Gives an empty journal to each of `slots`, which nobody may have used.
 pub async fn format_slots(disk: &Disk, superblock: &Superblock, slots: Range<u16>) -> Result<()> {
-    let offset = superblock.journal_head_offset(Slot(slots.start));
     // A thin disk that has filled could not take the head's copy, and the slot would be of no use.
     for some in slots.clone().collect::<Vec<_>>().chunks(32) {
         let copy = |slot: &u16| superblock.journal_area(Slot(*slot)).end - SECTOR_BYTES as u64;
         let writes = some.iter().map(|slot| disk.write(copy(slot), vec![0; SECTOR_BYTES].into()));
         futures::future::join_all(writes).await.into_iter().collect::<Result<(), _>>()?;
     }
-    let heads = slots.flat_map(|slot| Head::unused(superblock.volume, Slot(slot)).encode());
-    Ok(disk.write(offset, heads.collect()).await?)
+    for slots in allmend_format::by_table(slots) {
+        let offset = superblock.journal_head_offset(Slot(slots.start));
+        disk.write(
+            offset,
+            slots.flat_map(|slot| Head::unused(superblock.volume, Slot(slot)).encode()).collect(),
+        )
+        .await?;
+    }
+    Ok(())
 }
 
 /// Lets a thin disk have the ring of `slot`, if its journal is closed. The caller must keep nodes out of the slot.

@@ -7,7 +7,7 @@
 use allmend_device::Disk;
 use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
-use allmend_format::{InSector, SECTOR_BYTES, SLOTS_MAX, Slot, Superblock};
+use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock, TABLE_SLOTS, by_table};
 
 use crate::admin::check_disk::prove_can_fence;
 use crate::admin::mounted::refuse_if_anybody_lives;
@@ -70,7 +70,13 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<Reserva
     // On a thin disk that has filled, these could not be written for the first time.
     let (_, lobby) = allmend_format::view::lobby_sector(superblock, ReservationKey(0));
     disk.write(lobby, vec![0; (superblock.view_area().end - lobby) as usize].into()).await?;
-    disk.write(superblock.heartbeat_offset(Slot(0)), vec![0; superblock.sector_table_bytes()].into()).await?;
+    for slots in by_table(0..superblock.slots_max) {
+        disk.write(
+            superblock.heartbeat_offset(Slot(slots.start)),
+            vec![0; slots.len() * SECTOR_BYTES].into(),
+        )
+        .await?;
+    }
     let keepers = vec![0; usize::from(superblock.partitions()) * SECTOR_BYTES];
     disk.write(superblock.keepers_offset(0), keepers.into()).await?;
 
@@ -78,8 +84,10 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<Reserva
     let control = Control { generation: 1, ..Control::default() };
     // The old volume may have had more slots, and each of its nodes goes by its own control sector.
     let slots = superblock.slots_max.max(control_sectors_in_use(disk, superblock).await);
-    let controls = (0..slots).flat_map(|slot| control.encode(superblock.volume, slot));
-    disk.write(superblock.control_offset(Slot(0)), controls.collect()).await?;
+    for slots in by_table(0..slots) {
+        let offset = superblock.control_offset(Slot(slots.start));
+        disk.write(offset, slots.flat_map(|slot| control.encode(superblock.volume, slot)).collect()).await?;
+    }
     // Or by a stand-in for it.
     for offset in superblock.stand_ins().step_by(SECTOR_BYTES) {
         match disk.write(offset, vec![0; SECTOR_BYTES].into()).await {
@@ -87,6 +95,8 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<Reserva
             written => written?,
         }
     }
+    // Those in the upper slots of a wide volume go by the view too, and this one may have no room for their sectors.
+    store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await?;
     // Until those writes, a node of the old volume could take the loss of its key for the array's doing.
     fence_all_but(disk, &[sentinel]).await?;
     store::overwrite(disk, superblock, &Roster::empty(superblock, sentinel)).await?;
@@ -105,11 +115,11 @@ async fn register_and_reserve(disk: &Disk) -> Result<ReservationKey> {
     Ok(key)
 }
 
-/// How far the table of control sectors has been written, by any volume. A thin disk has no storage for the rest.
+/// How far the first table of control sectors has been written, by any volume. A thin disk has no storage for the rest.
 async fn control_sectors_in_use(disk: &Disk, layout: &Superblock) -> u16 {
-    match disk.read(layout.control_offset(Slot(0)), usize::from(SLOTS_MAX) * SECTOR_BYTES).await {
+    match disk.read(layout.control_offset(Slot(0)), usize::from(TABLE_SLOTS) * SECTOR_BYTES).await {
         Ok(table) => table.iter().rposition(|byte| *byte != 0).map_or(0, |at| (at / SECTOR_BYTES) as u16 + 1),
-        Err(_) => SLOTS_MAX,
+        Err(_) => TABLE_SLOTS,
     }
 }
 

@@ -11,7 +11,9 @@ use std::time::Duration;
 use allmend_device::Disk;
 use allmend_env::{now, sleep};
 use allmend_format::slot::{Control, Tenant, Writer};
-use allmend_format::{InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, VolumeId};
+use allmend_format::{
+    InSector, NodeId, SECTOR_BYTES, SLOTS_MAX, Sector, Slot, Superblock, TABLE_SLOTS, VolumeId,
+};
 use futures::future::join_all;
 
 use crate::detection::knock::{KNOCK_TIME, knock, patience};
@@ -70,10 +72,6 @@ pub(crate) async fn refuse_if_anybody_lives(
 ) -> Result<()> {
     let read = async |offsets: Vec<u64>| read_each_twice_alike(disk, &offsets).await;
     let slots = || (0..SLOTS_MAX).map(Slot);
-    let heartbeats = || {
-        let lobby = layout.view_area().step_by(SECTOR_BYTES);
-        read(lobby.chain(slots().map(|slot| layout.heartbeat_offset(slot))).collect())
-    };
     let decode = |slot: Slot, sector: &Sector| {
         let volume = superblock.map_or_else(|| VolumeId::of_sector(sector), |it| it.volume);
         let control = Control::decode(sector, volume, slot.0)?;
@@ -93,6 +91,15 @@ pub(crate) async fn refuse_if_anybody_lives(
         known = Superblock::decode(&read(vec![layout.copy_addr().offset()]).await?).ok();
     }
 
+    // Unless the volume is wide, other things lie in the place of the upper tables.
+    let is_wide = tenants.iter().any(|(_, node, ..)| node.slot.0 >= TABLE_SLOTS);
+    let heartbeats = || {
+        let (lobby, slots) = (
+            layout.view_area().step_by(SECTOR_BYTES),
+            slots().filter(|slot| is_wide || slot.0 < TABLE_SLOTS),
+        );
+        read(lobby.chain(slots.map(|slot| layout.heartbeat_offset(slot))).collect())
+    };
     // The last write of a node that has just died may still land.
     sleep(Timing::LEASE).await;
     let (before, mut keys, began) = (heartbeats().await?, our_keys(disk).await?, now());

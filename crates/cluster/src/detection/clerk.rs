@@ -91,6 +91,7 @@ pub(crate) async fn serve_as_clerk(node: Rc<Node>) {
             }
         };
         if let Ok(true) = me.views.edit(grant).await {
+            tracing::debug!("wrote view {} for {} petitions", me.views.number(), petitions.len());
             reached("the clerk wrote a view for others");
             sleep(PAUSE_PER_MEMBER * me.views.view().members.len() as u32).await;
         }

@@ -98,7 +98,7 @@ async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence, is_replayed:
     me.views.refresh().await?;
     me.petition(&[Petition::Distrust(node)]).await?;
     me.record_in_view(|roster| roster.distrust(node)).await?;
-    let distrusted = me.views.installed_at();
+    let distrusted = me.views.distrusted_at(node);
 
     lease::wait_out(me, fenced, silence).await?;
     failpoint("cluster.recover.before_expire").await;

@@ -4,13 +4,14 @@
 //! A change is a compare-and-write of the head against that copy, so changes form one sequence.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_device::{Disk, Error as DiskError, Swap};
 use allmend_env::{Instant, now, random, reached, sleep};
 use allmend_format::view::{Entry, Head, Roster, State};
-use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock};
+use allmend_format::{InSector, NodeId, SECTOR_BYTES, Sector, Slot, Superblock};
 use futures::future::join_all;
 use tokio::sync::{Mutex, Notify};
 
@@ -48,6 +49,8 @@ pub(crate) struct ViewStore {
     /// When the latest read was sent that found no newer view on the disk.
     current_at: Cell<Instant>,
     installed_at: Cell<Instant>,
+    /// Since when each member that is not trusted is known to have been so without a break.
+    distrusted: RefCell<BTreeMap<NodeId, Instant>>,
     /// Held through an edit, so that this node does not race itself.
     editing: Mutex<()>,
     /// The highest view number that has been heard of and not yet fetched.
@@ -80,6 +83,7 @@ impl ViewStore {
             pages: RefCell::new(pages),
             current_at: Cell::default(),
             installed_at: Cell::new(now()),
+            distrusted: RefCell::default(),
             editing: Mutex::default(),
             rumoured: Cell::default(),
             rumour: Notify::new(),
@@ -108,6 +112,11 @@ impl ViewStore {
     /// Since when, at the latest, the disk has had this view or a later one.
     pub fn installed_at(&self) -> Instant {
         self.installed_at.get()
+    }
+
+    /// Since when, at the latest, the disk has not trusted `node`, which the copy held here does not.
+    pub fn distrusted_at(&self, node: NodeId) -> Instant {
+        self.distrusted.borrow().get(&node).copied().unwrap_or(self.installed_at())
     }
 
     pub fn view(&self) -> Rc<View> {
@@ -313,6 +322,14 @@ impl ViewStore {
 
     fn install(&self, roster: Roster) {
         if roster.head.number > self.number() {
+            // In a view that was skipped, a suspect may have cleared itself.
+            let known = Some(self.distrusted.take())
+                .filter(|_| roster.head.number == self.number() + 1)
+                .unwrap_or_default();
+            let distrusted = roster.members().filter(|(_, state)| !state.is_trusted());
+            self.distrusted.replace(
+                distrusted.map(|(node, _)| (node, known.get(&node).copied().unwrap_or_else(now))).collect(),
+            );
             let view = Rc::new(View::from(&roster));
             self.roster.replace(Rc::new(roster));
             self.installed_at.set(now());

@@ -23,7 +23,8 @@ struct Snapshot {
 impl Snapshot {
     fn of(farm: &Farm) -> Self {
         let volume = &farm.superblock;
-        let table = |start: u64| start..start + volume.sector_table_bytes() as u64;
+        let table =
+            |start: u64| start..start + u64::from(volume.slots_max) * allmend_format::SECTOR_BYTES as u64;
         let areas = [
             volume.view_area(),
             table(volume.control_offset(Slot(0))),

@@ -7,6 +7,8 @@ use allmend_cluster::{Config, wait_for_peers};
 use allmend_disk::{ControllerState, Faults};
 use allmend_env::sim::{self, Host};
 use allmend_env::{random, sleep};
+use allmend_format::slot::Heartbeat;
+use allmend_format::{InSector, SECTOR_BYTES};
 
 use crate::farm::{Farm, ms, pick, simulate, until};
 
@@ -157,4 +159,51 @@ fn a_successor_waits_for_those_that_it_cannot_reach_but_not_for_the_dead() {
         assert!(until("it goes ahead", || wait.is_finished()).await < ms(1000));
         wait.await.unwrap();
     });
+}
+
+#[test]
+fn on_a_volume_without_the_feature_nothing_is_early_and_every_member_is_called() {
+    let reached = simulate(4, async || {
+        let farm = Farm::format_with(24, 1, |volume| volume.features = Default::default()).await;
+        farm.rejoins.set(true);
+        farm.mount_all(0..24).await;
+        farm.host(0).pause();
+        sleep(ms(2500)).await;
+        farm.host(0).resume();
+        sleep(ms(1000)).await;
+        let few = Vec::from_iter(0..11);
+        split(&farm, 24, &few);
+        sleep(ms(1800)).await;
+        let slot = farm.node(20).me().slot;
+        let sector = farm.disk.peek(farm.superblock.heartbeat_offset(slot), SECTOR_BYTES);
+        let heartbeat =
+            Heartbeat::decode(&sector.try_into().unwrap(), farm.superblock.volume, slot.0).unwrap();
+        assert_eq!(
+            (heartbeat.terms, heartbeat.sample),
+            Default::default(),
+            "an older release could not read this"
+        );
+        assert_eq!(heartbeat.reach.unwrap().answered.count(), 12);
+        time_until_gone(&farm, &few).await;
+        assert!(farm.members().into_iter().eq(11..24));
+    });
+    assert!(!reached.contains_key("nodes that will rejoin were evicted early"));
+}
+
+#[test]
+fn a_rack_of_a_large_farm_costs_few_views_even_if_the_clerk_is_in_it() {
+    let reached = simulate(4, async || {
+        let farm = start(160, 1).await;
+        sleep(ms(2000)).await;
+        let mut by_slot = Vec::from_iter(0..160);
+        by_slot.sort_by_key(|index| farm.node(*index).me());
+        let victims = &by_slot[pick(&[0, 100])..][..32];
+        let views = farm.views.borrow().len();
+        let fault = pick(&[Host::kill, Host::pause]);
+        victims.iter().for_each(|index| fault(farm.host(*index)));
+        let took = time_until_gone(&farm, victims).await;
+        let views = farm.views.borrow().len() - views;
+        assert!(took < ms(1000) && views < 64, "it took {took:?}, and {views} views");
+    });
+    assert!(reached.contains_key("the clerk wrote a view for others"));
 }

@@ -86,12 +86,19 @@ impl Farm {
 
     /// The same, on a disk with this many controllers.
     pub async fn format_array(slots: u16, controllers: u16) -> Rc<Self> {
+        Self::format_with(slots, controllers, |_| {}).await
+    }
+
+    /// The same, after a `change` to the superblock.
+    pub async fn format_with(slots: u16, controllers: u16, change: impl Fn(&mut Superblock)) -> Rc<Self> {
         let disk =
             SimDisk::with_controllers(Host::new("disk", IpAddr::from([10, 9, 0, 1])), 1 << 40, controllers);
         let plan = Plan { slots: Some(slots), journal_bytes: None };
+        let mut superblock = Superblock::plan(1 << 40, plan, random).unwrap();
+        change(&mut superblock);
         let farm = Rc::new(Self {
             disk,
-            superblock: Superblock::plan(1 << 40, plan, random).unwrap(),
+            superblock,
             hosts: RefCell::default(),
             latest: RefCell::default(),
             joined: RefCell::default(),

@@ -21,7 +21,7 @@ use crate::cluster::Node;
 
 /// How many a member calls at first. As many call it, so in an even split it lacks a link to its own side once in 2^32.
 const WITNESSES: usize = 16;
-/// And how many if some of those have not answered.
+/// And how many at most, if some of those have not answered.
 const WITNESSES_IN_DOUBT: usize = 64;
 
 /// A report is [`Maturity::Early`] after so many turns of half a tick. They are counted, and not timed, so that a node
@@ -93,8 +93,9 @@ impl<'a> Reporter<'a> {
             match turn {
                 _ if !self.is_sampling => self.call(candidates(&roster)),
                 0 => self.call_witnesses(&roster, WITNESSES),
-                _ if turn == self.early_turns().end && self.has_doubts() => {
-                    self.call_witnesses(&roster, WITNESSES_IN_DOUBT)
+                _ if turn == self.early_turns().end && self.needs_more_witnesses(&roster) => {
+                    self.call_witnesses(&roster, WITNESSES_IN_DOUBT);
+                    self.last_answer = me.clock.now();
                 }
                 _ => {}
             }
@@ -112,6 +113,12 @@ impl<'a> Reporter<'a> {
     /// The turns in which its report is early. The first witnesses are enough for that, and more would spoil it.
     fn early_turns(&self) -> Range<u32> {
         EARLY_TURNS..if self.node.me.rejoins.get() { HASTY_TURNS } else { EARLY_TURNS }
+    }
+
+    /// More are called if that means everybody, or if this node's side is so small that it has hardly found it.
+    fn needs_more_witnesses(&self, roster: &Roster) -> bool {
+        let is_small = roster.members().nth(WITNESSES_IN_DOUBT + 1).is_none();
+        self.has_doubts() && (is_small || self.report.heard.len() < WITNESSES / 4)
     }
 
     fn has_doubts(&self) -> bool {
