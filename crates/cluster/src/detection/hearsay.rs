@@ -22,7 +22,7 @@ use crate::{Channel, Cluster, Stopped, Visit};
 /// Asks whether a node is expired or gone. If so, the answer is the key of the one who says so, and otherwise empty.
 const IS_OVER: Channel = Channel(2);
 
-/// How long a node is without the disk before it asks, and how long each question may take.
+/// How often a node without the disk asks, and how long each question may take.
 const PERIOD: Duration = Duration::from_secs(1);
 
 /// How many peers' addresses are kept in hand, since none can be read when they are needed.
@@ -45,12 +45,17 @@ fn decode(mut question: Bytes) -> Option<NodeId> {
 /// Runs for as long as the node does.
 pub(crate) async fn ask_when_without_the_disk(node: Rc<Node>) {
     let Node { me, id, peers, .. } = &*node;
-    let mut known = BTreeMap::new();
+    let (mut known, mut was_without) = (BTreeMap::new(), false);
     loop {
         sleep(PERIOD).await;
         let roster = me.views.roster();
         known.retain(|peer, _| !roster.is_over(*peer));
-        if me.lease.last_beat().elapsed() < PERIOD {
+        let is_without = me.lease.last_beat().elapsed() >= PERIOD;
+        // A node that has just woken hears more from the disk, if that answers: the reservation may have been lost.
+        if !std::mem::replace(&mut was_without, is_without) && is_without {
+            continue;
+        }
+        if !is_without {
             let is_wanted = |peer: &NodeId| {
                 known.len() < KNOWN_MIN && peer != id && !known.contains_key(peer) && roster.trusts(*peer)
             };

@@ -188,12 +188,11 @@ impl Farm {
     pub async fn settle(&self) -> Duration {
         let agree = || {
             let nodes: Vec<_> = self.members().into_iter().map(|index| self.node(index)).collect();
-            let mut all: Vec<_> = nodes
-                .iter()
-                .map(|it| Member { node: it.me(), standing: Standing::Active, traits: Default::default() })
-                .collect();
-            all.sort_by_key(|member| member.node);
-            nodes.iter().all(|node| node.view().members == all)
+            let mut all: Vec<_> = nodes.iter().map(|it| (it.me(), Standing::Active)).collect();
+            all.sort_by_key(|(node, _)| *node);
+            nodes.iter().all(|node| {
+                node.view().members.iter().map(|it| (it.node, it.standing)).eq(all.iter().copied())
+            })
         };
         until("all agree on the members", agree).await
     }

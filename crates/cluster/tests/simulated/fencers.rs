@@ -30,12 +30,13 @@ fn a_fencer_that_is_slow_but_beats_is_waited_for_and_the_disk_is_not_reset() {
 #[test]
 fn fences_that_each_need_a_reset_share_a_few() {
     simulate(8, async || {
-        let farm = Farm::start(64, 64).await;
+        let farm = Farm::format(64).await;
         farm.disk.set_faults(Faults {
             preempts_without_waiting: true,
             refuses_takeovers: true,
             ..Faults::default()
         });
+        farm.mount_all(0..64).await;
         (0..32).for_each(|index| farm.host(index).kill());
         assert!(farm.settle().await < ms(5000));
         let resets = farm.disk.counters().resets;
