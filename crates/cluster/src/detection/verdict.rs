@@ -39,6 +39,7 @@ pub(crate) struct Observations {
     pub unheard: Option<Duration>,
     /// For how long it has owed an acknowledgement.
     pub unanswered: Duration,
+    pub is_surveying: bool,
     /// Another member had begun to fence it.
     pub has_fencer: bool,
     /// See `dark`, `lag` and `stranded`.
@@ -70,6 +71,8 @@ pub(crate) enum Cause {
 
 pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
     match seen.state {
+        // A verdict may take several views, and this guardian may be in the next.
+        Some(State::Evicted) if seen.is_surveying => return Verdict::Open,
         Some(State::Evicted | State::Expired) => return Verdict::Dead(Cause::Decided),
         Some(State::Void) if seen.has_fencer => return Verdict::Dead(Cause::Decided),
         Some(State::Suspect | State::Void) => {}
@@ -131,6 +134,7 @@ mod tests {
         fair_patience: ms(20),
         unheard: Some(ms(300)),
         unanswered: ms(200),
+        is_surveying: false,
         has_fencer: false,
         is_dark_and_awaited: false,
         lags: false,

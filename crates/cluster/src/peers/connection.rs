@@ -262,6 +262,7 @@ impl Peers {
                     if link.heartbeat.is_none_or(|last| last.count < progress.heartbeats) {
                         link.heartbeat =
                             Some(Heard { count: progress.heartbeats, at: now(), watch_time: heard });
+                        self.heartbeat_announced.notify_waiters();
                     }
                     *view = progress.view;
                 }

@@ -76,6 +76,8 @@ pub(crate) struct Peers {
     refusals: RefCell<Vec<NodeId>>,
     /// Signalled when `refusals` has grown.
     pub refusal: Notify,
+    /// Signalled when a peer speaks of a new heartbeat.
+    pub heartbeat_announced: Notify,
     /// Signalled when a peer has asked for an acknowledgement.
     asked: Notify,
 }
@@ -105,6 +107,7 @@ impl Peers {
             scratch: RefCell::new(vec![0; READ_BYTES]),
             refusals: RefCell::default(),
             refusal: Notify::new(),
+            heartbeat_announced: Notify::new(),
             asked: Notify::new(),
         });
         me.spawn(peers.clone(), async |peers| peers.accept(listener).await);

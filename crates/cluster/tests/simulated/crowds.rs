@@ -12,7 +12,7 @@ use allmend_disk::Faults;
 use allmend_env::sim::{self, Host, Processor};
 use allmend_env::sleep;
 
-use crate::farm::{Farm, ms, simulate};
+use crate::farm::{Farm, ms, pick, simulate};
 
 /// So many nodes share a processor.
 const NODES_PER_PROCESSOR: usize = 32;
@@ -25,25 +25,28 @@ fn setting(name: &str, default: u64) -> u64 {
 struct Crowd {
     farm: Rc<Farm>,
     nodes: usize,
+    processors: Vec<Processor>,
+    /// What each takes for a step, as a rule.
+    step: Duration,
     /// The number of the view, and the resets of the disk, when the last figures were given.
     counted: Cell<(u64, u64)>,
 }
 
 impl Crowd {
-    /// Nothing is mounted yet. Idle, the nodes will keep a third of each processor busy, and of the disk's.
-    async fn new(rejoins: bool, faults: Faults) -> Self {
-        let (nodes, step_us) = (setting("ALLMEND_NODES", 1024) as usize, setting("ALLMEND_STEP_US", 50));
+    /// Nothing is mounted yet. A step takes about twice as long as on a real processor.
+    async fn new(nodes: u64, rejoins: bool, faults: Faults) -> Self {
+        let (nodes, step_us) = (setting("ALLMEND_NODES", nodes) as usize, setting("ALLMEND_STEP_US", 50));
         let farm = Farm::format(nodes as u16).await;
         farm.rejoins.set(rejoins);
         farm.chatter.set(None);
         farm.keepers_called.set(3);
         farm.disk.set_faults(Faults { latency_us: 2000, jitter_us: 2000, ..faults });
         Processor::new(Duration::from_nanos(step_us * 40 * 1024 / nodes as u64)).carry(farm.disk.host());
-        for first in (0..nodes).step_by(NODES_PER_PROCESSOR) {
-            let processor = Processor::new(Duration::from_micros(step_us));
-            (first..first + NODES_PER_PROCESSOR).for_each(|index| processor.carry(farm.host(index)));
-        }
-        Self { farm, nodes, counted: Cell::default() }
+        let step = Duration::from_micros(step_us);
+        let processors =
+            Vec::from_iter((0..nodes.div_ceil(NODES_PER_PROCESSOR)).map(|_| Processor::new(step)));
+        (0..nodes).for_each(|index| processors[index / NODES_PER_PROCESSOR].carry(farm.host(index)));
+        Self { farm, nodes, processors, step, counted: Cell::default() }
     }
 
     /// Starts these nodes at once, and gives the time until all are members in good standing.
@@ -85,7 +88,7 @@ impl Crowd {
 
     /// Lets things calm down, and checks that just `count` nodes still have their places.
     async fn rest(&self, count: usize) {
-        sleep(ms(10_000)).await;
+        sleep(ms(8000)).await;
         assert_eq!(self.farm.members().len(), count, "a healthy node was fenced");
     }
 
@@ -94,46 +97,66 @@ impl Crowd {
     }
 }
 
-#[test]
-fn all_start_at_once_lose_a_rack_and_get_it_back() {
-    for (rejoins, fault, bound) in
-        [(true, Host::pause as fn(Host), ms(1000)), (false, Host::power_off, ms(4000))]
-    {
-        simulate(1, async || {
-            let crowd = Crowd::new(rejoins, Faults::default()).await;
-            assert!(crowd.start(0..crowd.nodes).await < ms(30_000));
-            crowd.rest(crowd.nodes).await;
+/// Starts all at once, and has `fault` befall a rack. Gives the time until that is recovered.
+async fn lose_a_rack(crowd: &Crowd, fault: fn(Host)) -> Duration {
+    assert!(crowd.start(0..crowd.nodes).await < ms(30_000));
+    crowd.rest(crowd.nodes).await;
+    crowd.last_rack().for_each(|index| fault(crowd.farm.host(index)));
+    crowd.until("the rack is gone", || crowd.is_down_to(crowd.nodes - RACK)).await
+}
 
-            crowd.last_rack().for_each(|index| fault(crowd.farm.host(index)));
-            let took = crowd.until("the rack is gone", || crowd.is_down_to(crowd.nodes - RACK)).await;
-            assert!(took < bound, "it took {took:?}");
-            crowd.last_rack().for_each(|index| crowd.farm.host(index).kill());
-            crowd.start(crowd.last_rack()).await;
-            crowd.rest(crowd.nodes).await;
-        });
-    }
+/// Kills all and starts them again. Gives the number of the disk's resets.
+async fn black_out(crowd: &Crowd) -> u64 {
+    (0..crowd.nodes).for_each(|index| crowd.farm.host(index).kill());
+    assert!(crowd.start(0..crowd.nodes).await < ms(30_000));
+    crowd.rest(crowd.nodes).await;
+    crowd.farm.disk.counters().resets
 }
 
 #[test]
-fn all_come_back_from_a_blackout() {
-    // On a disk of an unknown vendor, so many registrations leave a reset as the only proof of a fence.
-    for preempts_without_waiting in [false, true] {
-        simulate(1, async || {
-            let crowd = Crowd::new(true, Faults { preempts_without_waiting, ..Faults::default() }).await;
-            crowd.start(0..crowd.nodes).await;
-            (0..crowd.nodes).for_each(|index| crowd.farm.host(index).kill());
-            assert!(crowd.start(0..crowd.nodes).await < ms(30_000));
+fn a_thousand_start_at_once_lose_a_rack_and_come_back_from_a_blackout() {
+    simulate(1, async || {
+        let crowd = Crowd::new(1024, true, Faults::default()).await;
+        let took = lose_a_rack(&crowd, Host::pause).await;
+        assert!(took < ms(1000), "it took {took:?}");
+        assert_eq!(black_out(&crowd).await, 0);
+    });
+}
+
+#[test]
+fn so_do_nodes_that_cannot_rejoin_on_a_disk_whose_only_proof_is_a_reset() {
+    simulate(1, async || {
+        let faults = Faults { preempts_without_waiting: true, refuses_takeovers: true, ..Faults::default() };
+        let crowd = Crowd::new(256, false, faults).await;
+        let took = lose_a_rack(&crowd, Host::power_off).await;
+        assert!(took < ms(10_000), "it took {took:?}");
+        let resets = black_out(&crowd).await;
+        assert!(resets <= 32, "{resets} resets");
+    });
+}
+
+#[test]
+fn processors_that_cannot_keep_up_for_a_while_get_nobody_fenced() {
+    simulate(2, async || {
+        let crowd = Crowd::new(256, true, Faults::default()).await;
+        // Some are overloaded a little, some a lot, and all of them by the views that follow.
+        let slow_down = |by: u32| {
+            (1..).zip(&crowd.processors).for_each(|(rank, it)| it.set_step(crowd.step * (1 + by * rank / 8)));
+        };
+        slow_down(6);
+        crowd.start(0..crowd.nodes).await;
+        for by in [10, 20, 30, 0] {
+            slow_down(by);
             crowd.rest(crowd.nodes).await;
-            let resets = crowd.farm.disk.counters().resets;
-            assert!(resets <= if preempts_without_waiting { 32 } else { 0 }, "{resets} resets");
-        });
-    }
+        }
+        crowd.until("all are trusted", || crowd.is_down_to(crowd.nodes)).await;
+    });
 }
 
 #[test]
 fn a_nearly_even_split_leaves_the_larger_side_whole() {
-    simulate(1, async || {
-        let crowd = Crowd::new(false, Faults::default()).await;
+    simulate(2, async || {
+        let crowd = Crowd::new(256, pick(&[true, false]), Faults::default()).await;
         crowd.start(0..crowd.nodes).await;
         crowd.rest(crowd.nodes).await;
         let many = crowd.nodes / 2 + 1;

@@ -10,7 +10,7 @@ use std::time::Duration;
 use allmend_env::{reached, sleep};
 use allmend_format::NodeId;
 use allmend_format::slot::{Maturity, Sample};
-use allmend_format::view::{Roster, State};
+use allmend_format::view::{CHANGES_MAX, Roster, State};
 
 use super::sides::Links;
 use super::{JUDGE_PATIENCE, candidates, report_in, survey_time};
@@ -138,6 +138,16 @@ impl<'a> Judge<'a> {
     }
 
     async fn close(&self, losers: &[NodeId]) -> Result<()> {
+        // So many take several views, and this node would stop at the one that evicts it.
+        if losers.len() > CHANGES_MAX / 2 && losers.contains(&self.node.id) {
+            let evict_others = |roster: &mut Roster| {
+                if roster.head.survey == Some(self.survey) {
+                    let others = losers.iter().filter(|loser| **loser != self.node.id);
+                    others.for_each(|loser| roster.shift(*loser, &State::EVICTABLE, State::Evicted));
+                }
+            };
+            self.node.me.views.edit(evict_others).await?;
+        }
         let verdict = |roster: &mut Roster| {
             if roster.head.survey == Some(self.survey) {
                 roster.head.survey = None;
