@@ -10,4 +10,5 @@ mod layout;
 mod open_bugs;
 mod posix;
 mod recovery;
+mod rejoining;
 mod rights;

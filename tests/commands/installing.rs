@@ -471,19 +471,22 @@ fn a_secret_in_the_url_is_refused_and_not_repeated() {
 
 /// The test plays systemd's part, by the unit's own settings.
 #[test]
-fn the_units_command_says_when_it_is_ready_fails_when_fenced_and_then_mounts_again() {
+fn the_units_command_says_when_it_is_ready_outlives_a_fence_and_a_reload_and_mounts_again_after_a_failure() {
     let (farm, dir) = volume();
     let setting = |key| UNIT.lines().find_map(|line| line.strip_prefix(key)).unwrap();
     assert_eq!((setting("Type="), setting("Restart=")), ("notify", "on-failure"));
     let address = farm.dir().join("notify");
     let socket = UnixDatagram::bind(&address).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();
-    let start = || {
+    let command = |key| {
         let mut command = Command::new("bash");
-        command.args(["-c", &format!("exec {}", setting("ExecStart=").replace("/usr/bin/allmend", PROGRAM))]);
+        command.args(["-c", &format!("exec {}", setting(key).replace("/usr/bin/allmend", PROGRAM))]);
         command.env("URL", farm.url()).env("DIR", &dir).env("OPTIONS", "--name render17");
         command.env("NOTIFY_SOCKET", &address);
-        let (node, mut message) = (farm.start(command), [0; 64]);
+        command
+    };
+    let start = || {
+        let (node, mut message) = (farm.start(command("ExecStart=")), [0; 64]);
         assert!(socket.recv(&mut message).is_ok() && message.starts_with(b"READY=1"), "{}", node.log());
         node
     };
@@ -491,13 +494,16 @@ fn the_units_command_says_when_it_is_ready_fails_when_fenced_and_then_mounts_aga
     let first = start();
     fs::write(dir.join("frame"), "pixels").unwrap();
     farm.must(["fence", &farm.url(), "render17"]);
-    let code = first.wait().code().unwrap().to_string();
-    assert!(code != "0" && code != setting("RestartPreventExitStatus="));
+    first.wait_for_log("as node 0.2");
+    farm.run_command(command("ExecReload=")).expect_success();
+    first.wait_for_log("as node 0.3");
+    assert_eq!(fs::read(dir.join("frame")).unwrap(), b"pixels");
+    first.kill();
     wait_until("the dead mount to fail", || fs::read(dir.join("frame")).is_err());
 
     let second = start();
     assert_eq!(fs::read(dir.join("frame")).unwrap(), b"pixels");
-    second.wait_for_log("as node 0.2");
+    second.wait_for_log("as node 0.4");
     assert!(second.terminate().success());
     farm.finish();
 }

@@ -43,6 +43,11 @@ impl Node {
         self.load_failpoints(table, || {});
     }
 
+    /// The same only for the successors that its supervisor will start.
+    pub fn set_later_failpoints(&self, table: &str) {
+        fs::write(&self.failpoints, table).unwrap();
+    }
+
     /// Removes its failpoints, and resumes it if one has stopped it.
     pub fn clear_failpoints(&self) {
         self.load_failpoints("", || self.resume());
@@ -52,7 +57,7 @@ impl Node {
         let loads = || self.log().matches("failpoints loaded").count();
         let before = wait_for("the first load of failpoints", || Some(loads()).filter(|&loads| loads > 0));
         fs::write(&self.failpoints, table).unwrap();
-        self.signal(Signal::USR1);
+        self.signal_node(Signal::USR1);
         wait_for("failpoints to load", || {
             nudge();
             (loads() > before).then_some(())

@@ -50,7 +50,7 @@ pub struct Args {
     // It lets renders outlive a cut cable, and the other nodes wait 0.5 s for a dead one and not 3 s. Off, since a fenced
     // node's exit code is what scripts go by, and changes of names are slower. Turn it on wherever jobs run for long; the
     // systemd unit does. See `journal/decisions/rejoining.md`.
-    #[arg(long)]
+    #[arg(long, overrides_with = "rejoin")]
     rejoin: bool,
     /// Have the running mount upgrade itself to the program that is installed now, and exit when it has. SIGHUP does that too.
     // It is an order and no setting, so there is nothing to measure.

@@ -19,7 +19,7 @@ use allmend_iscsi::{Options, Url};
 use allmend_rig::{Cluster, Launcher, MOUNTED, Process, Program};
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::io::Errno;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::connect::read_chap;
 use crate::process::{LOG_FILTER, complain, print, quit_signal};
@@ -76,6 +76,10 @@ pub struct Args {
     // needs the file too. Turn it on with a --listen that others can reach. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE")]
     chap_file: Option<PathBuf>,
+    /// Mount with --rejoin. DIR/pid/nodeN then follows each new node, and DIR/pid/supervisorN names its supervisor.
+    // Its gain, and why it is off, are beside the same flag of `allmend mount`.
+    #[arg(long)]
+    rejoin: bool,
     /// More options for every `allmend mount`.
     #[arg(last = true, value_name = "MOUNT OPTIONS")]
     mount_options: Vec<String>,
@@ -153,6 +157,7 @@ impl Farm {
                 // Not as a flag, which the mount options might give a second time.
                 command.envs(self.chap_file().map(|file| ("ALLMEND_CHAP_FILE", file)));
                 command.args(&self.args.mount_options);
+                command.args(self.args.rejoin.then_some("--rejoin"));
             })?;
             self.nodes.push(Member::new(&self.dir, &name, node)?);
         }
@@ -163,6 +168,7 @@ impl Farm {
         loop {
             sleep(WATCH_POLL).await;
             self.nodes.retain_mut(|node| !node.report_exit());
+            self.nodes.iter_mut().for_each(Member::follow_node);
             self.disk.take_if(|disk| disk.report_exit());
         }
     }
@@ -368,6 +374,8 @@ struct Member {
     name: String,
     process: Arc<Process>,
     pid_file: PathBuf,
+    /// What that names, if the process is a supervisor.
+    node: Option<Pid>,
     /// One that is stopped before this may fail, and has nothing to lose.
     is_up: bool,
 }
@@ -376,7 +384,7 @@ impl Member {
     fn new(dir: &Path, name: &str, process: Arc<Process>) -> Result<Self> {
         let pid_file = dir.join("pid").join(name);
         fs::write(&pid_file, format!("{}\n", process.pid()))?;
-        Ok(Self { name: name.to_owned(), process, pid_file, is_up: false })
+        Ok(Self { name: name.to_owned(), process, pid_file, node: None, is_up: false })
     }
 
     async fn wait_until_mounted(&mut self) -> Result<()> {
@@ -384,7 +392,22 @@ impl Member {
         let ended = |status| anyhow!("{name} did not start ({status}):\n{}", process.log().trim_end());
         poll(|| process.find_line(MOUNTED).map_err(ended)).await?;
         self.is_up = true;
+        self.follow_node();
         Ok(())
+    }
+
+    /// Has the pid file name the node that a supervisor runs just now.
+    fn follow_node(&mut self) {
+        let Some(node) = self.process.node_process().filter(|node| self.node != Some(*node)) else { return };
+        if self.node.replace(node).is_none() {
+            let _ = fs::rename(&self.pid_file, self.supervisors_file());
+        }
+        let next = self.pid_file.with_file_name(".next");
+        let _ = fs::write(&next, format!("{node}\n")).and_then(|()| fs::rename(next, &self.pid_file));
+    }
+
+    fn supervisors_file(&self) -> PathBuf {
+        self.pid_file.with_file_name(self.name.replace("node", "supervisor"))
     }
 
     /// Returns whether it has exited, and says so if it has.
@@ -427,5 +450,6 @@ impl Member {
 impl Drop for Member {
     fn drop(&mut self) {
         let _ = fs::remove_file(&self.pid_file);
+        let _ = fs::remove_file(self.supervisors_file());
     }
 }

@@ -19,7 +19,7 @@ use rustix::process::Signal;
 use crate::{Process, until};
 
 /// What a node's log has once its mount can be used.
-pub const MOUNTED: &str = " mounted ";
+pub const MOUNTED: &str = " mounted iscsi://";
 
 const URL_START: &str = "iscsi://";
 

@@ -25,6 +25,8 @@ pub struct Process {
     log: PathBuf,
     /// Where this process's part of the log begins.
     log_start: usize,
+    /// If it is a supervisor, the node that it was last seen to run.
+    node: Option<Mutex<Option<Pid>>>,
 }
 
 impl Process {
@@ -41,7 +43,8 @@ impl Process {
         let log_start = output.metadata()?.len() as usize;
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
         let child = command.spawn().with_context(|| format!("cannot start {command:?}"))?;
-        Ok(Self { pid: child.id(), child: Mutex::new(child), log: log.into(), log_start })
+        let node = command.get_args().any(|argument| argument == "--rejoin").then(Mutex::default);
+        Ok(Self { pid: child.id(), child: Mutex::new(child), log: log.into(), log_start, node })
     }
 
     fn child(&self) -> MutexGuard<'_, Child> {
@@ -59,6 +62,28 @@ impl Process {
         if let Ok(None) = child.try_wait() {
             let _ = kill_process(Pid::from_child(&child), signal);
         }
+    }
+
+    /// The node that it runs, if it is the supervisor of a mount that rejoins and has one just now.
+    pub fn node_process(&self) -> Option<Pid> {
+        let is_node =
+            |child: &Pid| name_of_child(self.pid, *child).is_some_and(|name| name == "allmend-node");
+        let last = &mut *self.node.as_ref()?.lock().unwrap_or_else(PoisonError::into_inner);
+        *last = last.filter(is_node).or_else(|| processes().find(is_node));
+        *last
+    }
+
+    /// Signals that node, or else the process itself.
+    pub fn signal_node(&self, signal: Signal) {
+        match self.node_process() {
+            Some(node) => _ = kill_process(node, signal),
+            None => self.signal(signal),
+        }
+    }
+
+    /// The id of the process that does the work.
+    pub fn worker(&self) -> u32 {
+        self.node_process().map_or(self.pid, |node| node.as_raw_pid() as u32)
     }
 
     /// Kills it, and gives it some seconds to be gone.
@@ -117,27 +142,46 @@ impl Process {
     }
 
     fn memory_bytes(&self, field: &str) -> Option<u64> {
-        let status = fs::read_to_string(format!("/proc/{}/status", self.pid)).ok()?;
+        let status = fs::read_to_string(format!("/proc/{}/status", self.worker())).ok()?;
         let kib: u64 = status.split_whitespace().skip_while(|&word| word != field).nth(1)?.parse().ok()?;
         Some(kib << 10)
     }
 
     /// The user and system time of all its threads, if it is running.
     pub fn processor_time(&self) -> Option<Duration> {
-        let ticks: Option<u64> = self.stat_fields()?[11..13].iter().map(|it| it.parse::<u64>().ok()).sum();
+        let ticks: Option<u64> =
+            stat_fields(self.worker())?[11..13].iter().map(|it| it.parse::<u64>().ok()).sum();
         Some(Duration::from_secs(ticks?) / rustix::param::clock_ticks_per_second() as u32)
     }
 
     /// Whether a `SIGSTOP` has taken effect.
     pub fn is_paused(&self) -> bool {
-        self.stat_fields().is_some_and(|fields| fields[0] == "T")
+        stat_fields(self.pid).is_some_and(|fields| fields[0] == "T")
     }
+}
 
-    /// The fields of `/proc/PID/stat` from the state on.
-    fn stat_fields(&self) -> Option<Vec<String>> {
-        let stat = fs::read_to_string(format!("/proc/{}/stat", self.pid)).ok()?;
-        Some(stat.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect())
-    }
+/// The fields of `/proc/PID/stat` from the state on.
+fn stat_fields(process: u32) -> Option<Vec<String>> {
+    let stat = fs::read_to_string(format!("/proc/{process}/stat")).ok()?;
+    Some(stat.rsplit_once(") ")?.1.split(' ').map(str::to_owned).collect())
+}
+
+fn processes() -> impl Iterator<Item = Pid> {
+    let entries = fs::read_dir("/proc").into_iter().flatten();
+    entries.filter_map(|entry| Pid::from_raw(entry.ok()?.file_name().to_str()?.parse().ok()?))
+}
+
+/// The name of `process`, if it lives and is a child of `parent`. Unlike `stat`, this file waits for no stuck mount.
+fn name_of_child(parent: u32, process: Pid) -> Option<String> {
+    let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
+    let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    (field("PPid:")?.parse() == Ok(parent) && !field("State:")?.starts_with('Z'))
+        .then_some(field("Name:")?.into())
+}
+
+/// Some living child of `parent`.
+pub fn child_of(parent: Pid) -> Option<Pid> {
+    processes().find(|process| name_of_child(parent.as_raw_pid() as u32, *process).is_some())
 }
 
 impl Drop for Process {

@@ -2,9 +2,11 @@
 //!
 //! The faults and flags also decide which promises are out of a run's reach. It must observe all the others.
 
-use std::path::PathBuf;
+use std::fs;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use anyhow::{Context, Result};
 use clap::ValueEnum;
 
 use crate::faults::Fault;
@@ -108,6 +110,27 @@ pub struct Options {
 }
 
 impl Options {
+    /// Makes the run's directory.
+    pub(crate) fn make_dir(&self) -> Result<PathBuf> {
+        let dir = std::path::absolute(self.dir.join(format!(
+            "allmend-torture-{}-{}",
+            self.seed,
+            std::process::id()
+        )))?;
+        fs::create_dir_all(&dir)
+            .with_context(|| format!("cannot make {}; choose another --dir", dir.display()))?;
+        Ok(dir)
+    }
+
+    /// Copies the program to `dir`, so that a build during the run does not change what is being tested.
+    pub(crate) fn copy_program(&self, dir: &Path) -> Result<PathBuf> {
+        let (source, binary) =
+            (self.binary.clone().map_or_else(std::env::current_exe, Ok)?, dir.join("allmend"));
+        fs::copy(&source, &binary)
+            .with_context(|| format!("cannot copy {}; check --binary", source.display()))?;
+        Ok(binary)
+    }
+
     /// Leaves room for nodes that return before their old slots are free.
     pub(crate) fn slots(&self) -> u64 {
         self.nodes as u64 + 3

@@ -27,13 +27,7 @@ const SHARES: usize = 32;
 
 /// Runs a cluster under load and faults, and judges it. Returns the verdict, and where the record was kept.
 pub fn run(options: &Options) -> Result<(Report, Option<PathBuf>)> {
-    let dir = std::path::absolute(options.dir.join(format!(
-        "allmend-torture-{}-{}",
-        options.seed,
-        std::process::id()
-    )))?;
-    fs::create_dir_all(&dir)
-        .with_context(|| format!("cannot make {}; choose another --dir", dir.display()))?;
+    let dir = options.make_dir()?;
     // The thread enters a network namespace, which the caller's should not.
     let timeline =
         thread::scope(|scope| scope.spawn(|| record(options, &dir)).join().expect("the rig does not panic"))?;

@@ -102,7 +102,15 @@ pub struct Mapped {
 
 impl Mapped {
     pub fn new(file: &File, len_bytes: usize) -> io::Result<Self> {
-        let access = ProtFlags::READ | ProtFlags::WRITE;
+        Self::with(ProtFlags::READ | ProtFlags::WRITE, file, len_bytes)
+    }
+
+    /// One that takes no store.
+    pub fn to_read(file: &File, len_bytes: usize) -> io::Result<Self> {
+        Self::with(ProtFlags::READ, file, len_bytes)
+    }
+
+    fn with(access: ProtFlags, file: &File, len_bytes: usize) -> io::Result<Self> {
         // SAFETY: the kernel chooses an address that nothing else uses.
         let start = unsafe { mmap(std::ptr::null_mut(), len_bytes, access, MapFlags::SHARED, file, 0) }?;
         Ok(Self { start: start.cast(), len_bytes })

@@ -90,6 +90,13 @@ impl Inode {
     pub fn recount_exposure(&self) {
         let mut slot = self.exposure.borrow_mut();
         let Some(exposure) = &mut *slot else { return };
+        if let Some(record) =
+            self.record.filter(|_| self.filled.is_empty() && !self.file.may_lack_write_backs())
+            && now() <= exposure.all.cluster.lease_end() + Timing::LEASE_MARGIN
+        {
+            // A successor need not ask what a program may have seen in them.
+            record.set_pages(None);
+        }
         if exposure.permits == 0 && (self.opens.get() == 0 || self.filled.is_empty()) {
             *slot = None;
             return;

@@ -197,9 +197,10 @@ impl Cache {
         inodes.iter().filter(|_| !planted(Bug::NameOutlivesLease)).for_each(|inode| drop(self.doubt(inode)));
     }
 
-    /// The same for the `inodes` that an earlier process has told the kernel of, to threads that are not known.
-    pub(super) fn doubt_inherited(&self, inodes: &[Rc<Inode>]) {
-        let receipt = self.receipts.expect(0);
+    /// The same for the `inodes` that an earlier process has told the kernel of, to threads that are not known and
+    /// `may_be_late`.
+    pub(super) fn doubt_inherited(&self, inodes: &[Rc<Inode>], may_be_late: bool) {
+        let receipt = may_be_late.then(|| self.receipts.expect(0));
         for inode in inodes.iter().filter(|inode| inode.id != NodeId::ROOT && self.kernel.can_expire_names())
         {
             // One that has lost its name here may have it still in the kernel.
@@ -210,7 +211,7 @@ impl Cache {
             }
             inode.trust.name.replace(Some(name));
             inode.trust.standing.set(Standing::Trusted);
-            inode.trust.receipts.add(receipt.clone());
+            receipt.iter().for_each(|receipt| inode.trust.receipts.add(receipt.clone()));
             self.doubt(inode);
         }
     }

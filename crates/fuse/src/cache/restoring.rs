@@ -17,7 +17,8 @@ impl Cache {
     pub fn restore(&self, tables: &Rc<Tables>) {
         self.restore_inodes(tables);
         let inodes = self.inodes.borrow().all();
-        self.doubt_inherited(&inodes);
+        // A node that has handed over has seen each reply take effect.
+        self.doubt_inherited(&inodes, tables.header.get(Field::IsOrderly) == 0);
     }
 
     fn restore_inodes(&self, tables: &Rc<Tables>) {

@@ -87,8 +87,13 @@ impl Supervisor {
         let (mut terminate, mut interrupt) =
             (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
         let mut hang_up = signal(SignalKind::hangup())?;
+        let mut quit = async || tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} };
         let (mut this, mut node) = match call(dir)? {
-            Some(old) => Self::succeed(&old).await?,
+            Some(old) => tokio::select! {
+                biased;
+                taken = Self::succeed(&old) => taken?,
+                () = quit() => return Err(io::Error::other("interrupted; the mount goes on as it was")),
+            },
             None => {
                 let (line, watchdogs_line) = socket_pair()?;
                 let this = Self::new(memory::create()?, line, watchdogs_line)?;
@@ -102,17 +107,18 @@ impl Supervisor {
             let event = tokio::select! {
                 biased;
                 event = this.next_event(&mut node) => event,
-                _ = async { tokio::select! { _ = terminate.recv() => {}, _ = interrupt.recv() => {} } } => {
+                () = quit() => {
                     this.is_quitting.set(true);
                     // Not the same signal, since the node may have had that too, and counts them.
                     node.signal(Signal::USR2);
+                    node.signal(Signal::CONT);
                     continue;
                 }
-                _ = hang_up.recv() => {
+                _ = hang_up.recv(), if node.has_served => {
                     _ = this.reload(&mut node).await;
                     continue;
                 }
-                caller = this.next_caller() => match this.serve_caller(&caller, &mut node).await {
+                caller = this.next_caller(), if node.has_served => match this.serve_caller(&caller, &mut node).await {
                     true => return Ok(Exit::Left as u8),
                     false => continue,
                 },
@@ -307,7 +313,7 @@ impl Supervisor {
     }
 
     async fn give_way(&mut self, new: &Channel, node: &mut Node) -> io::Result<()> {
-        self.expect_serving(node)?;
+        self.expect_to_stay()?;
         let (mounted, _) = self.mounted.as_ref().expect("a node is serving");
         let own = [self.line.as_fd(), self.listener.as_ref().expect("it has had a caller").as_fd()];
         new.send(&Message::Holdings(mounted.clone()), &[&own[..], &self.descriptors()].concat());
@@ -340,7 +346,7 @@ impl Supervisor {
 
     async fn reload(&mut self, node: &mut Node) -> io::Result<()> {
         let outcome = async {
-            self.expect_serving(node)?;
+            self.expect_to_stay()?;
             let mut next = self.start(open_program(&self.installed)?, true)?;
             let outcome = async {
                 self.await_fit(&mut next).await?;
@@ -360,10 +366,10 @@ impl Supervisor {
         })
     }
 
-    fn expect_serving(&self, node: &Node) -> io::Result<()> {
-        match node.has_served && !self.is_quitting.get() {
+    fn expect_to_stay(&self) -> io::Result<()> {
+        match !self.is_quitting.get() {
             true => Ok(()),
-            false => Err(io::Error::other("its node is joining or leaving just now; try again")),
+            false => Err(io::Error::other("its node is leaving")),
         }
     }
 

@@ -64,6 +64,7 @@ impl<'a> Cluster<'a> {
                 command.args(["--peer-latency-us", &latency.as_micros().to_string()]);
             }
             command.args(self.options.fill_journals.map(|_| "--put-off-checkpoints"));
+            command.args(self.options.rejoin.then_some("--rejoin"));
             command.args(self.options.mount_args.split_whitespace());
         })
     }
@@ -84,6 +85,19 @@ impl<'a> Cluster<'a> {
             "node {node} did not mount: {}",
             process.last_words()
         );
+        Ok(())
+    }
+
+    /// How many nodes have served this mount so far.
+    pub fn lives(&self, node: usize) -> usize {
+        self.nodes[node].log().matches(allmend_rig::MOUNTED).count()
+    }
+
+    /// Waits until its supervisor has had more than so many `lives`.
+    pub fn wait_for_successor(&self, node: usize, lives: usize) -> Result<()> {
+        let process = &self.nodes[node];
+        until(PATIENCE, || self.lives(node) > lives || process.exit_status().is_some());
+        ensure!(self.lives(node) > lives, "node {node} did not rejoin: {}", process.last_words());
         Ok(())
     }
 

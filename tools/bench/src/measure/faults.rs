@@ -57,12 +57,30 @@ fn hit(
         Fault::Stop => ("stop", Some(Signal::STOP), 10),
         Fault::Leave => ("leave", None, 2),
     };
+    let rejoins =
+        fault != Fault::Leave && victims.iter().all(|&node| cluster.nodes[node].node_process().is_some());
+    let lives = Vec::from_iter(victims.iter().map(|&node| cluster.lives(node)));
     for &node in victims {
-        signal.inspect(|&signal| cluster.nodes[node].signal(signal));
+        signal.inspect(|&signal| cluster.nodes[node].signal_node(signal));
         mark(event, node)?;
     }
     if fault == Fault::Leave {
         cluster.leave(victims)?;
+    }
+    if rejoins {
+        if fault == Fault::Stop {
+            std::thread::sleep(Duration::from_secs(down_s.unwrap_or(usual_down_s)));
+            victims.iter().for_each(|&node| cluster.nodes[node].signal_node(Signal::CONT));
+        }
+        return victims.iter().zip(lives).try_for_each(|(&node, lives)| {
+            cluster.wait_for_successor(node, lives)?;
+            // The bench is one job, and cannot be started again. So a mount that has barred it is replaced.
+            if cluster.nodes[node].log().contains("every call of these processes fails") {
+                cluster.restart(node)?;
+                cluster.wait_for_mount(node)?;
+            }
+            Ok(mark("up", node)?)
+        });
     }
     std::thread::sleep(Duration::from_secs(down_s.unwrap_or(usual_down_s)));
     for &node in victims {

@@ -15,14 +15,14 @@ pub struct Meter {
 impl Meter {
     pub fn start(cluster: &Cluster) -> Meter {
         let processes = cluster.nodes.iter().chain([&cluster.disk]);
-        let used = processes.filter_map(|process| Some((process.pid(), process.processor_time()?)));
+        let used = processes.filter_map(|process| Some((process.worker(), process.processor_time()?)));
         Meter { began: Instant::now(), used_by_pid: used.collect() }
     }
 
     pub fn read(&self, cluster: &Cluster) -> String {
         let elapsed = self.began.elapsed();
         let cores = |process: &Process| {
-            let before = self.used_by_pid.get(&process.pid()).copied().unwrap_or_default();
+            let before = self.used_by_pid.get(&process.worker()).copied().unwrap_or_default();
             process.processor_time().unwrap_or_default().saturating_sub(before).div_duration_f64(elapsed)
         };
         let (nodes, disk) = (cluster.nodes.iter().map(|node| cores(node)).sum::<f64>(), cores(&cluster.disk));

@@ -102,6 +102,11 @@ pub struct Options {
         help_heading = "The cluster"
     )]
     pub(crate) mount_args: String,
+    /// Mount with --rejoin. A victim's supervisor then replaces its node, at once after a kill.
+    // It gains the shorter waits of nodes that are fenced early. Off, like the same flag of `allmend mount`. Turn it on
+    // to measure what the systemd unit runs. See `journal/decisions/rejoining.md`.
+    #[arg(long, help_heading = "The cluster")]
+    pub(crate) rejoin: bool,
     /// Add this much to every disk command and peer message.
     // It shows how many round trips a load waits for; `journal/checks/` has figures at 1 ms. Off, since it only
     // slows the cluster. Turn it on to predict a real network. See `journal/decisions/hot-directories.md`.

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 pub use allmend_rig::network;
 use allmend_rig::{Cluster, Launcher, Program, until};
-use anyhow::{Context, Result};
+use anyhow::Result;
 
 use crate::load::{Client, Load, Mount, Step};
 use crate::options::Options;
@@ -54,11 +54,7 @@ impl Rig {
         }
         fs::create_dir_all(dir.join("logs"))?;
         fs::create_dir_all(dir.join("mnt"))?;
-        // A copy, so that a build during the run does not change what is being tested.
-        let (source, binary) =
-            (options.binary.clone().map_or_else(std::env::current_exe, Ok)?, dir.join("allmend"));
-        fs::copy(&source, &binary)
-            .with_context(|| format!("cannot copy {}; check --binary", source.display()))?;
+        let binary = options.copy_program(dir)?;
         Ok(Self {
             options: options.clone(),
             clock,

@@ -14,6 +14,7 @@ use rustc_hash::FxHashMap;
 
 use super::descriptors::Descriptor;
 use super::{Phase, Succession};
+use crate::cache::inodes::Inode;
 use crate::cache::to_wire;
 use crate::calls::Adapter;
 use crate::calls::handles::{OpenFile, rights_for};
@@ -64,13 +65,16 @@ impl Adapter {
                 _ = timeout(POLL, succession.until(|| succession.working.get() == 0)).await;
             }
             let (mut files, crowd) = (self.cache.inodes.borrow().all(), Crowd::default());
-            files.retain(|inode| !inode.filled.is_empty() || !inode.file.receipts.are_in());
+            files.retain(|it| {
+                !it.filled.is_empty() || !it.file.receipts.are_in() || !it.trust.receipts.are_in()
+            });
             if files.is_empty() {
                 return;
             }
-            let empty = |inode: &Rc<crate::cache::inodes::Inode>| {
-                let file = inode.file.clone();
+            let empty = |inode: &Rc<Inode>| {
+                let (inode, file) = (inode.clone(), inode.file.clone());
                 crowd.run(async move {
+                    inode.trust.receipts.wait(&*self.cache.kernel).await;
                     file.receipts.wait(&*self.cache.kernel).await;
                     self.cache.drop_pages_in_turn(&file).await;
                 })

@@ -10,7 +10,7 @@
 //! The process may end at any point, and the next one then starts again. So evidence is erased only after its verdict
 //! has been stored.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use allmend_env::{Instant, Pace, failpoint, sleep_until, spawn};
@@ -35,10 +35,13 @@ use crate::tables::{Field, Note};
 /// How many files are opened, or directories followed, at a time.
 const AT_ONCE: usize = 64;
 
+const STALE: &str = "may have loaded old bytes from a mapping";
+
 /// What has been lost.
 #[derive(Default)]
 struct Verdict {
-    losers: BTreeSet<Member>,
+    /// Each with the reason.
+    losers: BTreeMap<Member, &'static str>,
     descriptors: Vec<Descriptor>,
     disowned: BTreeSet<u64>,
 }
@@ -46,7 +49,7 @@ struct Verdict {
 impl Verdict {
     fn lose_locks(&mut self, descriptor: Descriptor) {
         if let Some(lockers) = descriptor.lockers() {
-            self.losers.extend(lockers);
+            self.losers.extend(lockers.map(|it| (it, "has lost an advisory lock")));
             self.descriptors.push(descriptor);
         }
     }
@@ -64,10 +67,10 @@ impl Adapter {
     }
 
     /// Makes the kernel safe to serve, and bars the jobs that have lost something. `unanswered` has the numbers of all
-    /// the requests that an earlier process had read, and perhaps others. Returns how many processes had lost something.
+    /// the requests that an earlier process had read, and perhaps others.
     ///
     /// It fails, with the reason, if the mount cannot go on. Otherwise [`Adapter::begin_serving`] must follow.
-    pub async fn take_over(&self, unanswered: &[u64]) -> Result<usize, String> {
+    pub async fn take_over(&self, unanswered: &[u64]) -> Result<(), String> {
         let succession = self.succession();
         let (tables, header) = (&succession.tables, succession.tables.header);
         if header.get(Field::IsIncomplete) != 0 {
@@ -93,7 +96,9 @@ impl Adapter {
         let mut tainted = FxHashSet::default();
         for stake in risks.iter().map(|it| Stake::of(*it)).filter(|_| header.get(Field::IsOrderly) == 0) {
             match stake {
-                Stake::Job(member) => _ = verdict.losers.insert(member),
+                Stake::Job(member) => {
+                    _ = verdict.losers.insert(member, "has made or seen a change that was not durable")
+                }
                 Stake::Descriptor(handle) => {
                     verdict.descriptors.extend(succession.descriptors.borrow().get(&handle));
                 }
@@ -120,11 +125,13 @@ impl Adapter {
         let need_work =
             inodes.filter(|inode| std::future::ready(inode.opens.get() > 0 || !inode.filled.is_empty()));
         need_work.for_each_concurrent(AT_ONCE, |inode| self.renew(inode)).await;
-        if !succession.half_made.borrow().is_empty() {
+        let half_made = succession.half_made.borrow().len();
+        if half_made > 0 {
+            tracing::warn!("{half_made} calls fail, since the last node had begun their changes");
             // Until then a directory's owner might yet make a change whose call is about to fail.
             sleep_until(Instant::from_nanos(header.get(Field::CallersKeptUntil))).await;
         }
-        Ok(verdict.losers.len())
+        Ok(())
     }
 
     /// Lets programs in, after [`Adapter::take_over`].
@@ -154,25 +161,27 @@ impl Adapter {
             let may_be_dirty = pages.is_some()
                 && self.cache.features.maps_direct_files
                 && descriptors.iter().any(|it| it.can_store());
-            let is_sound = match may_be_dirty || tainted.contains(id) {
-                true => Ok(false),
-                false => self.reopen(&inode, descriptors).await.map(|attr| {
-                    went_in_time || pages.zip(attr).is_none_or(|(pages, attr)| pages.pages_match(&attr))
+            let loss = match () {
+                () if may_be_dirty => Ok(Some("may have lost stores to a mapping")),
+                () if tainted.contains(id) => Ok(Some("may have loaded a write that was not durable")),
+                () => self.reopen(&inode, descriptors).await.map(|attr| {
+                    let has_changed = pages.zip(attr).is_some_and(|(pages, attr)| !pages.pages_match(&attr));
+                    (has_changed && !went_in_time).then_some(STALE)
                 }),
             };
-            (*id, pages.is_some(), is_sound)
+            (*id, pages.is_some(), loss)
         };
         let mut outcomes = stream::iter(open).map(reopen).buffer_unordered(AT_ONCE);
-        while let Some((id, had_pages, is_sound)) = outcomes.next().await {
+        while let Some((id, had_pages, loss)) = outcomes.next().await {
             self.fs.expect_not_stopped().map_err(|error| error.to_string())?;
-            let has_shown_wrong = match is_sound {
-                Ok(true) => continue,
-                Ok(false) => true,
+            let loss = match loss {
+                Ok(None) => continue,
+                Ok(loss) => loss,
                 // It has been freed, or is damaged. Each call on it fails, which is no silent loss.
-                Err(_) => had_pages && !went_in_time,
+                Err(_) => (had_pages && !went_in_time).then_some(STALE),
             };
             verdict.disowned.insert(id.0);
-            verdict.losers.extend(open[&id].iter().filter(|_| has_shown_wrong).map(|it| it.opener()));
+            verdict.losers.extend(open[&id].iter().filter_map(|it| Some((it.opener(), loss?))));
         }
         Ok(())
     }
@@ -212,12 +221,15 @@ impl Adapter {
         open: &FxHashMap<NodeId, Vec<Descriptor>>,
         verdict: &mut Verdict,
     ) -> Result<(), String> {
-        let (jobs, mut barred) = (&succession.jobs, BTreeSet::new());
+        let (jobs, mut barred) = (&succession.jobs, BTreeSet::<Member>::new());
         loop {
             let disowned = verdict.disowned.clone();
             disowned.iter().flat_map(|id| &open[&NodeId(*id)]).for_each(|it| verdict.lose_locks(*it));
-            let news = Vec::from_iter(verdict.losers.difference(&barred).copied());
+            let news = Vec::from_iter(verdict.losers.keys().filter(|it| !barred.contains(*it)).copied());
             if !news.is_empty() {
+                for loser @ Member { thread, group } in &news {
+                    tracing::warn!("thread {thread} of process group {group} {}", verdict.losers[loser]);
+                }
                 barred.extend(&news);
                 jobs.bar(news).await?;
             }

@@ -1,0 +1,315 @@
+//! No job goes on that may have lost something, and no other job is barred with it.
+
+use super::rig::{FAULTS, Fault, Job, NO_COMMITS, Rig};
+
+/// Opens `lost`, and writes to it once the test has seen to it that this is lost.
+const LOSE: &str = "def lose():
+    fd = os.open(ROOT + 'lost', os.O_WRONLY); pause('open'); os.write(fd, b'BAD'); return fd
+";
+
+/// Starts a job in which one process calls `lose`, and returns when it has and is at its next pause.
+fn loser(rig: &Rig, script: &str) -> Job {
+    rig.put("lost", "old");
+    let job = rig.start_job(0, &format!("{LOSE}{script}"));
+    job.wait_for_log("at open");
+    rig.set_failpoints(NO_COMMITS);
+    job.go("open");
+    job.wait_for_log("at half");
+    job
+}
+
+#[test]
+fn a_job_that_has_lost_a_write_fails_and_the_write_never_lands() {
+    for fault in FAULTS {
+        let rig = Rig::new(&[]);
+        let neighbour = rig.job("pause(); attempt('put', lambda: put('other'))");
+        let job = loser(
+            &rig,
+            "fd = lose(); pause(); attempt('put', lambda: put('done')); attempt('close', lambda: os.close(fd))",
+        );
+        rig.replace_node(fault, || rig.put("lost", "new"));
+        job.expect(&["put: EIO", "close: EIO"]);
+        neighbour.expect(&["put: done"]);
+        assert_eq!(rig.shell("cat 0/lost 1/lost; ls 1"), "newnewlost\nother\n");
+        rig.finish();
+    }
+}
+
+#[test]
+fn so_does_one_that_has_only_read_that_write() {
+    let rig = Rig::new(&[]);
+    rig.put("other", "fine");
+    let prepare =
+        "fd = os.open('lost', os.O_RDONLY); pages = mmap.mmap(fd, 0, prot=mmap.PROT_READ); pause();";
+    let finish = "pause('seen'); attempt('put', lambda: put('done'))";
+    rig.put("lost", "old");
+    let looks = ["os.pread(fd, 9, 0)", "pages[:]"];
+    let witnesses = looks.map(|look| rig.job(&format!("{prepare} say({look}); {finish}")));
+    let bystander =
+        rig.job(&format!("fd = os.open('other', os.O_RDONLY); pause(); say(os.pread(fd, 9, 0)); {finish}"));
+    let _writer = loser(&rig, "lose(); pause()");
+    for job in witnesses.iter().chain([&bystander]) {
+        job.go("half");
+        job.wait_for_log("at seen");
+    }
+    rig.replace_node(Fault::Kill, || {});
+    witnesses.iter().chain([&bystander]).for_each(|job| job.go("seen"));
+    witnesses.iter().for_each(|job| job.expect(&["b'BAD'", "put: EIO"]));
+    bystander.expect(&["b'fine'", "put: done"]);
+    rig.finish();
+}
+
+#[test]
+fn so_does_one_that_held_a_lock_but_not_one_that_had_let_go() {
+    let rig = Rig::new(&[]);
+    let locks = [
+        "fcntl.flock(fd, fcntl.LOCK_EX)",
+        "fcntl.lockf(fd, fcntl.LOCK_SH, 1, 7)",
+        "fcntl.lockf(fd, fcntl.LOCK_EX, 1); fcntl.lockf(fd, fcntl.LOCK_UN, 1)",
+    ];
+    let script = |(index, lock)| {
+        rig.put(&format!("lock{index}"), "x");
+        rig.job(&format!(
+            "fd = os.open('lock{index}', os.O_RDWR); {lock}; pause(); attempt('put', lambda: put('guarded'))"
+        ))
+    };
+    let jobs = Vec::from_iter(locks.iter().enumerate().map(script));
+    rig.replace_node(Fault::Pause, || _ = rig.shell("flock 1/lock0 true"));
+    jobs.iter().zip(["put: EIO", "put: EIO", "put: done"]).for_each(|(job, outcome)| job.expect(&[outcome]));
+    rig.finish();
+}
+
+#[test]
+fn a_job_takes_in_its_other_steps_and_children_that_have_left_its_session() {
+    let rig = Rig::new(&[]);
+    let job = loser(
+        &rig,
+        "def detached(name, wait): os.setsid(); wait and pause('child'); attempt(name, lambda: put(name))
+early = child(lambda: detached('early', True))
+lose(); pause()
+ending(child(lambda: detached('late', False))); ending(child(lambda: attempt('step', lambda: put('step'))))
+open(GO + '.child', 'w'); ending(early)",
+    );
+    job.wait_for_log("at child");
+    rig.replace_node(Fault::Kill, || {});
+    // The list must outlive the node that made it.
+    rig.upgrade();
+    job.expect(&["late: EIO", "step: EIO", "early: EIO"]);
+    rig.finish();
+}
+
+#[test]
+fn a_script_fails_whose_step_has_exited_with_a_rename_that_is_lost() {
+    let rig = Rig::new(&["--lazy-names"]);
+    rig.shell("mkdir 0/own; touch 0/own/a");
+    let job = rig.job(
+        "pause(); subprocess.run(['mv', 'own/a', 'own/b'], check=True); pause('moved')
+ending(child(lambda: attempt('next', lambda: put('own/done'))))",
+    );
+    rig.set_failpoints(NO_COMMITS);
+    job.go("half");
+    job.wait_for_log("at moved");
+    rig.replace_node(Fault::Kill, || {});
+    job.go("moved");
+    job.expect(&["next: EIO"]);
+    assert_eq!(rig.shell("ls 0/own"), "a\n");
+    rig.finish();
+}
+
+#[test]
+fn a_change_of_a_name_or_an_attribute_is_durable_when_it_returns() {
+    let rig = Rig::new(&["--confirm-within", "1h"]);
+    let changes = [
+        "mkdir d",
+        "ln -s f s",
+        "ln f g",
+        "mv g h",
+        "chmod 751 f",
+        "setfattr -n user.a -v b f",
+        "rm s",
+        "rmdir d",
+    ];
+    rig.shell("mkdir 0/own; touch 0/own/f");
+    let look = |node| rig.shell(&format!("cd {node}/own; ls; stat -c %a f; getfattr -d f"));
+    for change in changes {
+        // The node would commit it by itself after 400 ms.
+        let before = rig.shell(&format!("cd 0/own; {change}; ls; stat -c %a f; getfattr -d f"));
+        rig.replace_node(Fault::Kill, || assert_eq!(look(1), before, "{change}"));
+    }
+    rig.finish();
+}
+
+#[test]
+fn an_agent_and_its_other_jobs_go_on_though_they_share_the_losers_session() {
+    let rig = Rig::new(&[]);
+    let agent = loser(
+        &rig,
+        "def job(work): return child(lambda: (os.setpgid(0, 0), work()))
+other = job(lambda: (pause('other'), attempt('other', lambda: put('other'))))
+ending(job(lambda: (lose(), pause(), attempt('loser', lambda: put('loser')))))
+open(GO + '.other', 'w'); ending(other)
+ending(job(lambda: attempt('later', lambda: put('later')))); attempt('agent', lambda: put('agent'))",
+    );
+    rig.replace_node(Fault::Kill, || {});
+    agent.expect(&["loser: EIO", "other: done", "later: done", "agent: done"]);
+    rig.finish();
+}
+
+#[test]
+fn an_agent_that_keeps_its_jobs_in_its_own_group_starts_good_ones_once_the_loser_has_failed() {
+    let rig = Rig::new(&[]);
+    let agent = loser(
+        &rig,
+        "first = child(lambda: (lose(), pause('fail'), attempt('loser', lambda: put('loser'))))
+while not os.path.exists(GO + '.open'): time.sleep(0.005)
+pause(); ending(child(lambda: attempt('too soon', lambda: put('soon'))))
+open(GO + '.fail', 'w'); ending(first)
+ending(child(lambda: ending(child(lambda: attempt('later', lambda: put('later'))))))",
+    );
+    agent.wait_for_log("at fail");
+    rig.replace_node(Fault::Kill, || {});
+    agent.expect(&["too soon: EIO", "loser: EIO", "later: done"]);
+    rig.finish();
+}
+
+#[test]
+fn an_agent_that_has_itself_lost_something_still_launches_jobs_as_their_users() {
+    let rig = Rig::new(&[]);
+    rig.shell("chmod 777 1");
+    let agent = loser(
+        &rig,
+        "lose(); pause(); attempt('agent', lambda: put('agent'))
+ending(child(lambda: (os.setsid(), os.setuid(7001), attempt('job', lambda: put('job')))))",
+    );
+    rig.replace_node(Fault::Kill, || {});
+    agent.expect(&["agent: EIO", "job: done"]);
+    rig.finish();
+}
+
+/// It is one process for many clients, and takes on each one's user for a call.
+#[test]
+fn a_gateway_fails_for_all_its_clients_until_it_is_started_again() {
+    let rig = Rig::new(&[]);
+    rig.shell("chmod 777 1");
+    let gateway = loser(
+        &rig,
+        "import threading
+def serve(work): thread = threading.Thread(target=work); thread.start(); thread.join()
+serve(lose); pause(); os.seteuid(7001); serve(lambda: attempt('client', lambda: put('client')))",
+    );
+    rig.replace_node(Fault::Kill, || {});
+    gateway.expect(&["client: EIO"]);
+    rig.job("pause(); os.seteuid(7001); attempt('client', lambda: put('client'))").expect(&["client: done"]);
+    rig.finish();
+}
+
+#[test]
+fn the_close_of_a_descriptor_whose_write_is_lost_fails_in_any_process() {
+    let rig = Rig::new(&[]);
+    rig.put("lost", "old");
+    let agent = rig.job(
+        "fd = os.open('lost', os.O_WRONLY); pause()
+ending(child(lambda: (os.setpgid(0, 0), os.write(fd, b'BAD'), pause('written'))))
+attempt('close', lambda: os.close(fd)); attempt('agent', lambda: put('agent'))",
+    );
+    rig.set_failpoints(NO_COMMITS);
+    agent.go("half");
+    agent.wait_for_log("at written");
+    rig.replace_node(Fault::Kill, || {});
+    agent.go("written");
+    agent.expect(&["close: EIO", "agent: done"]);
+    rig.finish();
+}
+
+#[test]
+fn a_dirty_page_is_never_written_over_a_newer_file() {
+    for fault in FAULTS {
+        let rig = Rig::new(&[]);
+        rig.put("mapped", "old");
+        let job = rig.job(
+            "pages = mmap.mmap(os.open('mapped', os.O_RDWR), 0); pages[:3] = b'BAD'
+def store():
+    while True: pages[:3] = b'BAD'
+storer = child(store); pause(); say(ending(storer)); attempt('put', lambda: put('done'))",
+        );
+        rig.replace_node(fault, || rig.put("mapped", "new"));
+        job.expect(&["-7", "put: EIO"]);
+        assert_eq!(rig.shell("sync 0; cat 0/mapped 1/mapped"), "newnew");
+        rig.finish();
+    }
+}
+
+/// Its mapping has no page at the time of the fence, and its descriptor may be another job's.
+#[test]
+fn a_barred_job_cannot_store_to_pages_that_a_neighbour_has_filled_again() {
+    let rig = Rig::new(&[]);
+    ["own", "inherited"].iter().for_each(|name| rig.put(name, "old"));
+    let job = loser(
+        &rig,
+        "inherited = os.open('inherited', os.O_RDWR)
+def job():
+    os.setpgid(0, 0); maps = [mmap.mmap(fd, 0) for fd in (os.open('own', os.O_RDWR), inherited)]; lose(); pause()
+    for pages in maps: say(ending(child(lambda: pages.write(b'BAD'))))
+ending(child(job))",
+    );
+    rig.replace_node(Fault::Kill, || {});
+    let neighbour = rig.job(
+        "maps = [mmap.mmap(os.open(name, os.O_RDWR), 0) for name in ('own', 'inherited')]; [pages[:] for pages in maps]; pause()
+say([pages[:] for pages in maps])",
+    );
+    job.expect(&["-7", "-7"]);
+    neighbour.expect(&["[b'old', b'old']"]);
+    assert_eq!(rig.get("own") + &rig.get("inherited"), "oldold");
+    rig.finish();
+}
+
+/// The watchdog is paused too, so the pages stay while the other node changes one of the files.
+#[test]
+fn a_job_fails_that_may_have_seen_an_old_page_but_not_if_its_file_is_unchanged() {
+    use rustix::process::{Signal, kill_process};
+    let rig = Rig::new(&[]);
+    let [changed, same] = ["changed", "same"].map(|name| {
+        rig.put(name, "old");
+        rig.job(&format!(
+            "pages = mmap.mmap(os.open('{name}', os.O_RDONLY), 0, prot=mmap.PROT_READ); pages[:]; pause(); attempt('put', lambda: put('done'))"
+        ))
+    });
+    let watchdog = allmend_rig::child_of(super::rig::node_of(&rig.node(0))).unwrap();
+    kill_process(watchdog, Signal::STOP).unwrap();
+    rig.replace_node(Fault::Pause, || {
+        rig.put("changed", "new");
+        std::thread::sleep(allmend_cluster::Timing::LEASE_MARGIN);
+        kill_process(watchdog, Signal::CONT).unwrap();
+    });
+    changed.expect(&["put: EIO"]);
+    same.expect(&["put: done"]);
+    rig.finish();
+}
+
+#[test]
+fn the_mount_dies_if_a_loser_cannot_be_kept_from_it() {
+    let rig = Rig::new(&[]);
+    rig.put("lost", "old");
+    // The node gets a PID namespace of its own, so that it cannot see who calls.
+    rig.node(0).leave();
+    let mount = rig.spawn(0, |command| {
+        let mut inside = std::process::Command::new("unshare");
+        inside.args(["--pid", "--kill-child", "--mount-proc", "sh", "-c", r#""$@"; echo "exit $?""#, "sh"]);
+        inside.arg(command.get_program()).args(command.get_args());
+        inside.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        *command = inside;
+    });
+    mount.wait_until_mounted();
+    let shell = allmend_rig::child_of(rustix::process::Pid::from_raw(mount.pid() as i32).unwrap()).unwrap();
+    let job = rig.job(&format!(
+        "fd = os.open('/proc/{}/root' + ROOT + 'lost', os.O_RDONLY); fcntl.flock(fd, fcntl.LOCK_EX); pause()",
+        shell.as_raw_pid()
+    ));
+    let node = allmend_rig::child_of(shell).and_then(allmend_rig::child_of).unwrap();
+    rustix::process::kill_process(node, crate::common::Signal::KILL).unwrap();
+    mount.wait_for_log("cannot be kept from the mount");
+    mount.wait_for_log("exit 1");
+    job.expect(&[]);
+    mount.wait();
+    rig.finish();
+}

@@ -1,0 +1,9 @@
+//! Mounts that outlive their nodes, with real processes for jobs. Needs root, `python3`, `ip` and `nft`.
+//!
+//! Node 0 is the one that is replaced, and node 1 acts meanwhile.
+
+mod jobs;
+mod rig;
+mod supervisor;
+mod survivors;
+mod upgrades;

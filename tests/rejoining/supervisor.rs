@@ -1,0 +1,87 @@
+//! The ways in which a mount that would rejoin comes to its end.
+
+use std::fs;
+
+use rustix::io::Errno;
+
+use super::rig::{Fault, Rig, mounts, node_of};
+use crate::common::network::disk_path;
+use crate::common::{Signal, wait_until};
+
+fn error_at(rig: &Rig) -> Option<Errno> {
+    rustix::fs::statfs(rig.path(0, "")).err()
+}
+
+#[test]
+fn a_kill_of_the_supervisor_leaves_a_dead_mount_that_can_be_replaced() {
+    let rig = Rig::new(&[]);
+    rig.replace_node(Fault::Kill, || {});
+    rig.node(0).kill();
+    wait_until("a dead mount", || error_at(&rig) == Some(Errno::NOTCONN));
+    rig.mount(0);
+    rig.shell("echo fine > 0/file");
+    rig.finish();
+}
+
+#[test]
+fn umount_ends_it_with_a_node_and_without() {
+    let rig = Rig::new(&[]);
+    rig.replace_node(Fault::Kill, || {});
+    rig.node(0).unmount();
+    assert!(rig.node(0).wait().success());
+
+    let (mount, path) = (rig.mount(0), [disk_path(0)]);
+    rig.cut(&[(&path, &path)]);
+    rig.end_node(Fault::Kill, || {});
+    mount.unmount();
+    assert!(mount.wait().success());
+    rig.cut(&[]);
+    rig.mount(0);
+    rig.finish();
+}
+
+#[test]
+fn sigterm_while_there_is_no_node_fails_the_calls_that_wait() {
+    let rig = Rig::new(&[]);
+    let job = rig.job("pause(); say('at call'); attempt('list', lambda: os.listdir('.'))");
+    let (mount, path, first) = (rig.node(0), [disk_path(0)], node_of(&rig.node(0)));
+    rig.cut(&[(&path, &path)]);
+    rig.end_node(Fault::Kill, || {});
+    job.go("half");
+    job.wait_for_log("at call");
+    wait_until("a successor", || node_of(&mount) != first);
+    assert_eq!(mount.terminate().code(), Some(1));
+    job.expect(&["list: ENOTCONN"]);
+    rig.cut(&[]);
+    rig.mount(0);
+    rig.finish();
+}
+
+#[test]
+fn no_successor_serves_another_volume() {
+    let rig = Rig::new(&[]);
+    [1, 2].iter().for_each(|index| rig.node(*index).leave());
+    let mount = rig.node(0);
+    rig.end_node(Fault::Kill, || {
+        _ = rig.must(["mkfs", &rig.url(), "--force", "--slots", "4", "--journal-size", "16M"])
+    });
+    assert_eq!(mount.wait().code(), Some(1));
+    assert!(mount.log().contains("but the mount is of volume"));
+    wait_until("a dead mount", || error_at(&rig) == Some(Errno::NOTCONN));
+}
+
+#[test]
+fn it_gives_up_when_one_node_after_another_crashes() {
+    let rig = Rig::new(&[]);
+    let (mount, mut last) = (rig.node(0), None);
+    while mount.exit_status().is_none() {
+        if let Some(node) = mount.node_process().filter(|node| last.replace(*node) != Some(*node)) {
+            _ = rustix::process::kill_process(node, Signal::ILL);
+        }
+        assert!(mounts(&mount) < 9);
+    }
+    assert!(mount.log().contains("one node after another breaks down"));
+    wait_until("a dead mount", || fs::read_dir(rig.path(0, "")).is_err());
+    rig.mount(0);
+    rig.finish();
+}

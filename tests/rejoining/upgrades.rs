@@ -1,0 +1,139 @@
+//! An upgrade fails no job, and one that cannot be made changes nothing.
+
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
+
+use super::rig::{Rig, mounts, node_of};
+use crate::common::{Signal, use_release, wait_until};
+
+fn busy_jobs_lose_nothing(options: &[&'static str], maps_shared: bool) {
+    let rig = Rig::new(options);
+    rig.shell("cd 1; head -c 8192 /dev/zero > mapped; cp /bin/sleep .");
+    let until = "say('at half'); n = 0\nwhile not os.path.exists(f'{GO}.half'):\n    n += 1;";
+    let mut jobs = vec![
+        rig.job(&format!("fd = os.open('log', os.O_WRONLY | os.O_CREAT | os.O_APPEND); {until} os.write(fd, b'%d,' % n)
+os.close(fd); say(get('log') == ''.join(f'{{it + 1}},' for it in range(n)))")),
+        rig.job(&format!("os.mkdir('shot'); os.chdir('shot'); {until} put('part', b'%d' % n); os.rename('part', str(n)); n > 1 and os.unlink(str(n - 1))
+say(os.listdir('.') == [get(str(n))])")),
+        rig.job(&format!("fd = os.open('.', os.O_TMPFILE | os.O_RDWR); {until} os.pwrite(fd, b'%9d' % n * 99999, 0); assert int(os.pread(fd, 9, 9000)) == n
+os.link(f'/proc/self/fd/{{fd}}', 'named', src_dir_fd=fd, follow_symlinks=True); say(int(get('named')[:9]) == n)")),
+        rig.job(&format!("{until} subprocess.run(['./sleep', '0'], check=True)\nsay(True)")),
+    ];
+    if maps_shared {
+        jobs.push(rig.job(&format!("pages = mmap.mmap(os.open('mapped', os.O_RDWR), 0); counter = memoryview(pages).cast('Q'); {until} counter[600] += 1
+pages.flush(); say(counter[600] == n)")));
+    }
+    (0..3).for_each(|_| rig.upgrade());
+    jobs.iter().for_each(|job| job.expect(&["True"]));
+    assert!(!rig.node(1).log().contains("is fenced") && !rig.node(2).log().contains("is fenced"));
+    rig.finish();
+}
+
+#[test]
+fn busy_jobs_lose_nothing_in_an_upgrade() {
+    busy_jobs_lose_nothing(&[], true);
+}
+
+#[test]
+fn nor_on_the_oldest_kernel() {
+    busy_jobs_lose_nothing(&["--oldest-kernel"], false);
+}
+
+#[test]
+fn a_lock_stays_with_its_job_while_others_wait_for_it() {
+    let rig = Rig::new(&[]);
+    ["whole", "range", "theirs"].iter().for_each(|name| rig.put(name, "x"));
+    let take = |name: &str| match name {
+        "range" => "fcntl.lockf(os.open('range', os.O_RDWR), fcntl.LOCK_EX, 4, 2)".to_owned(),
+        _ => format!("fcntl.flock(os.open('{name}', os.O_RDONLY), fcntl.LOCK_EX)"),
+    };
+    let wait =
+        |node, name| rig.start_job(node, &format!("say('at half'); {}; say(get('state'))", take(name)));
+    let holder = rig.job(&format!("{}; {}; pause(); put('state', b'after')", take("whole"), take("range")));
+    let theirs = rig.start_job(1, &format!("{}; pause()", take("theirs")));
+    theirs.wait_for_log("at half");
+    rig.put("state", "while");
+    let waiters = [wait(1, "whole"), wait(2, "range"), wait(0, "whole"), wait(0, "theirs")];
+    let interrupted = wait(0, "theirs");
+    for (node, count) in [(0, 3), (1, 1), (2, 1)] {
+        wait_until("the waits", || rig.node(node).counter("/fuse/unanswered") == count);
+    }
+    (0..2).for_each(|_| rig.upgrade());
+    interrupted.kill();
+    holder.expect(&[]);
+    theirs.expect(&[]);
+    waiters.iter().for_each(|waiter| waiter.expect(&["after"]));
+    rig.finish();
+}
+
+#[test]
+fn a_reload_runs_the_program_that_is_installed_and_keeps_the_old_one_if_that_fails() {
+    let rig = Rig::new(&[]);
+    let (program, next) = (rig.dir().join("allmend"), rig.dir().join("next"));
+    let install = |script: Option<&str>| {
+        match script {
+            Some(script) => fs::write(&next, script).unwrap(),
+            None => _ = fs::copy(env!("CARGO_BIN_EXE_allmend"), &next).unwrap(),
+        }
+        fs::set_permissions(&next, fs::Permissions::from_mode(0o755)).unwrap();
+        fs::rename(&next, &program).unwrap();
+    };
+    install(None);
+    rig.node(0).leave();
+    let mount = rig.spawn(0, |command| use_release(command, &program));
+    mount.wait_until_mounted();
+    let job = rig.job(
+        "put('lock'); fcntl.flock(os.open('lock', os.O_RDONLY), fcntl.LOCK_EX); pause(); say(put('done'))",
+    );
+    let reload = || rig.run(["mount", &rig.url(), mount.root().to_str().unwrap(), "--rejoin", "--reload"]);
+    let running = || fs::read_link(format!("/proc/{}/exe", node_of(&mount).as_raw_pid())).unwrap();
+
+    install(Some("#!/bin/sh\nexit 3"));
+    let first = node_of(&mount);
+    reload().expect_refusal("did not start");
+    assert_eq!(node_of(&mount), first);
+
+    // This one fails only when the old node has gone.
+    install(Some(&format!("#!/bin/sh\nexec {} \"$@\" --protocols 99-99", env!("CARGO_BIN_EXE_allmend"))));
+    reload().expect_refusal("could not take over");
+    wait_until("the old program", || mounts(&mount) == 2);
+    assert!(running().to_str().unwrap().ends_with("allmend (deleted)"));
+
+    install(None);
+    reload().expect_success();
+    assert_eq!(running(), program);
+    mount.signal(Signal::HUP);
+    wait_until("the upgrade", || mounts(&mount) == 4);
+    job.expect(&["done"]);
+    rig.finish();
+}
+
+#[test]
+fn a_command_that_does_not_fit_the_mount_leaves_it_alone() {
+    let (rig, other) = (Rig::new(&[]), crate::common::Farm::new(0));
+    let (mount, node) = (rig.node(0), node_of(&rig.node(0)));
+    let dir = mount.root().to_str().unwrap();
+    rig.run(["mount", &rig.url(), dir, "--rejoin", "--read-only"])
+        .expect_refusal("change only with an unmount");
+    rig.run(["mount", "iscsi://127.0.0.1:9", dir, "--rejoin"]).expect_refusal("did not start");
+    rig.run(["mount", &rig.url(), dir]).expect_refusal("a running mount is there already");
+    // Its supervisor cannot be reached from another network.
+    other.run(["mount", &other.url(), dir, "--rejoin"]).expect_refusal("a running mount is there already");
+    assert_eq!(node_of(&mount), node);
+    rig.shell("echo fine > 0/file");
+    rig.finish();
+}
+
+#[test]
+fn the_old_supervisor_goes_on_if_the_new_one_is_killed_half_way() {
+    let rig = Rig::new(&[]);
+    let old = rig.node(0);
+    let job = rig.job("fd = os.open('log', os.O_WRONLY | os.O_CREAT); os.write(fd, b'one'); pause(); os.write(fd, b'two'); os.close(fd)");
+    let new = rig.spawn_as(0, "node0", "fuse.takeover.judged hold", |_| {});
+    new.wait_for_failpoint("fuse.takeover.judged");
+    new.kill();
+    wait_until("the old program", || mounts(&old) == 2);
+    job.expect(&[]);
+    assert_eq!(rig.get("log"), "onetwo");
+    rig.finish();
+}
