@@ -1,6 +1,7 @@
 //! What operations cost, by the node's own counters; and what a node takes when it does nothing.
 
 use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
 use crate::common::{Farm, Node, Setup, contents, wait_until};
@@ -122,6 +123,31 @@ fn the_cache_stays_within_its_bound() {
         let cached = || node.counter("/fs/cached_inodes") + node.counter("/fs/cached_nodes");
         wait_until("the cache to shrink", || cached() * 4096 <= 4 << 20);
     }
+    farm.finish();
+}
+
+#[test]
+fn a_node_s_memory_stays_near_its_cache_size_while_ten_times_that_is_read() {
+    const CACHE_BYTES: u64 = 64 << 20;
+    let farm = Farm::with(2, Setup { mount_options: vec!["--cache-size", "64M"], ..Setup::default() });
+    farm.shell("cd 0; head -c 200M /dev/zero >frame; cp frame texture; split -a 4 -b 100K frame asset");
+    let reader = farm.node(1);
+    let before = reader.resident_bytes();
+    let expect_bound = || {
+        assert!((CACHE_BYTES / 2..=CACHE_BYTES).contains(&reader.counter("/fs/cached_bytes")));
+        let grown = reader.resident_bytes().saturating_sub(before);
+        assert!(grown < 2 * CACHE_BYTES, "it has grown by {} MiB", grown >> 20);
+    };
+    farm.shell("cat 1/frame >/dev/null");
+    expect_bound();
+    let texture = fs::File::open(farm.path(1, "texture")).unwrap();
+    for tile in 0..3200 {
+        texture.read_exact_at(&mut [0; 20_000], (tile * 1237 % 3200) << 16).unwrap();
+    }
+    expect_bound();
+    farm.shell("cat 1/asset* >/dev/null");
+    expect_bound();
+    drop(texture);
     farm.finish();
 }
 

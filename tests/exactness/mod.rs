@@ -10,6 +10,7 @@ mod attributes;
 mod busy;
 mod closing;
 mod copies;
+mod copying;
 mod crashes;
 mod fine_print;
 mod foreign;

@@ -109,7 +109,7 @@ impl Adapter {
     pub(super) fn shuts_out(&self, opcode: Opcode, request: &Request) -> bool {
         use Opcode::*;
         !self.cache.kernel.serves(request.header.thread, request.header.uid)
-            && !matches!(opcode, Read | Write | Readdir | Lseek | Fallocate | Getlk | Setlk | Setlkw)
+            && !matches!(opcode, Read | Write | Copy | Readdir | Lseek | Fallocate | Getlk | Setlk | Setlkw)
             && !matches!(opcode, Flush | Fsync | Fsyncdir | Syncfs | Release | Releasedir | Statfs)
     }
 }

@@ -44,7 +44,7 @@ const ENDING_MAX: Duration = Duration::from_millis(200);
 
 /// Whether kernels may have to hear of what such a call does.
 fn changes_file(opcode: Opcode) -> bool {
-    matches!(opcode, Opcode::Write | Opcode::Fallocate | Opcode::Setattr)
+    matches!(opcode, Opcode::Write | Opcode::Copy | Opcode::Fallocate | Opcode::Setattr)
 }
 
 /// The calls that have had to wait, by the numbers of their requests.
@@ -278,7 +278,7 @@ impl Adapter {
                 self.handles.close(OpenOut::read_from_prefix(&bytes).expect("it answers an open").0.handle);
             }
             // The file may have changed before the caller was killed, while the kernel's size and pages have not.
-            (Opcode::Write | Opcode::Fallocate | Opcode::Setattr, _) => {
+            (Opcode::Write | Opcode::Copy | Opcode::Fallocate | Opcode::Setattr, _) => {
                 let Ok(inode) = self.inode(inode) else { return };
                 self.cache.doubt_names_of(&inode.file, |_| true);
                 // Nothing else has a size for us to raise, and the kernel refuses that of a directory.

@@ -95,6 +95,18 @@ impl Adapter {
         Ok(at != WriteAt::Offset(offset))
     }
 
+    /// The same for a write that is known to be no append.
+    pub(super) async fn put_at_its_offset(
+        &self,
+        inode: &Inode,
+        open: &OpenFile,
+        write: &Write,
+        sender: &dyn Caller,
+    ) -> Result<(), Errno> {
+        let writing = Writing { inode, open, write, sender };
+        self.write_at(&writing, WriteAt::Offset(write.offset), Part::Only).await.map(drop)
+    }
+
     /// Puts a request behind the last piece of `append`, or ends that call short. False if the request proves to be of
     /// another call, and has yet to be written.
     async fn put_later_piece(&self, writing: &Writing<'_>, append: &Rc<Append>) -> Result<bool, Errno> {

@@ -48,7 +48,7 @@ opcodes! {
     Setxattr = 21, Getxattr = 22, Listxattr = 23, Removexattr = 24, Flush = 25, Init = 26,
     Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30, Getlk = 31, Setlk = 32, Setlkw = 33,
     Access = 34, Create = 35, Interrupt = 36, Destroy = 38, Poll = 40, BatchForget = 42, Fallocate = 43,
-    Rename2 = 45, Lseek = 46, Syncfs = 50, Tmpfile = 51, Statx = 52,
+    Rename2 = 45, Lseek = 46, Copy = 47, Syncfs = 50, Tmpfile = 51, Statx = 52,
 }
 
 /// Features agreed at `INIT`.
@@ -161,6 +161,7 @@ layouts! {
     LockIn { handle: u64, owner: u64, lock: FileLock, flags: u32, _padding: u32 }
     XattrIn { size: u32, flags: u32 }
     FallocateIn { handle: u64, offset: u64, length: u64, mode: i32, _padding: u32 }
+    CopyIn { from_handle: u64, from_offset: u64, to_node: u64, to_handle: u64, to_offset: u64, length: u64, _flags: u64 }
     PollIn { handle: u64, _waiter: u64, _flags: u32, events: u32 }
     LseekIn { handle: u64, offset: u64, whence: i32, _padding: u32 }
     StatfsOut {

@@ -6,7 +6,7 @@ use bytes::{Buf, Bytes};
 use rustix::io::Errno;
 use zerocopy::FromBytes;
 
-use super::abi::{InHeader, NodeId, Opcode, TransferIn, WRITE_CACHE};
+use super::abi::{CopyIn, InHeader, NodeId, Opcode, TransferIn, WRITE_CACHE};
 
 #[derive(Clone)]
 pub struct Request {
@@ -27,6 +27,10 @@ impl Request {
         // Newer kernels name whichever thread has sent the page off. It may be in the middle of a call of its own.
         if request.is_write_back() {
             request.header.thread = 0;
+        }
+        // As for any other change, the request's inode is to be the one that changes. The kernel names the source.
+        if request.opcode() == Some(Opcode::Copy) {
+            request.header.node = request.peek().map_or(header.node, |copy: CopyIn| copy.to_node);
         }
         Some(request)
     }

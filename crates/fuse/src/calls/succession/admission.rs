@@ -15,7 +15,7 @@ use zerocopy::IntoBytes;
 
 use super::{Phase, Succession};
 use crate::calls::{Adapter, Answer};
-use crate::protocol::abi::{Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE};
+use crate::protocol::abi::{CopyIn, Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
 use crate::tables::{Field, Note, Record};
@@ -66,7 +66,7 @@ impl Kind {
         match opcode {
             Read if !has(TRANSFER_LOCK_OWNER) => Self::Fill,
             Write if has(WRITE_CACHE) => Self::WriteBack,
-            Write | Setattr | Fallocate | Setxattr | Removexattr | Create | Tmpfile => Self::Change,
+            Write | Copy | Setattr | Fallocate | Setxattr | Removexattr | Create | Tmpfile => Self::Change,
             Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2 => Self::Change,
             Flush | Fsync | Fsyncdir | Syncfs => Self::Sync,
             Release | Releasedir => Self::Release,
@@ -78,6 +78,9 @@ impl Kind {
 /// The descriptor that a request has come through, if it says.
 fn handle_of(opcode: Opcode, request: &Request) -> Option<u64> {
     use Opcode::*;
+    if opcode == Copy {
+        return request.peek().ok().map(|copy: CopyIn| copy.to_handle);
+    }
     let is_first =
         matches!(opcode, Read | Write | Flush | Fsync | Fallocate | Lseek | Getlk | Setlk | Setlkw)
             || matches!(opcode, Release | Releasedir);
