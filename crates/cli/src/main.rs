@@ -13,6 +13,7 @@ mod inspect;
 mod leaving;
 mod manual;
 mod measure;
+mod memory;
 mod mkfs;
 mod mount;
 mod mount_helper;

@@ -345,6 +345,7 @@ impl Args {
         let ending = tokio::select! {
             biased;
             ending = session.serve(quit) => ending,
+            never = crate::memory::tend(fs) => never,
             () = leaving::abandoned(fs.cluster(), signals) => {
                 bail!("ended without leaving; every call on {dir} fails until it is mounted again")
             }

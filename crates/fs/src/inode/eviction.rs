@@ -13,6 +13,7 @@ use allmend_format::BLOCK_BYTES;
 use bytes::Bytes;
 use hashlink::LinkedHashMap;
 use rustc_hash::FxBuildHasher;
+use tokio::sync::Notify;
 
 use super::contents::{Contents, Run, State, Usage};
 use super::{Inode, InodeCache};
@@ -47,6 +48,11 @@ pub(crate) struct ByteCache {
     last_id: Cell<u64>,
     /// Rises with each guess that was read more than once, and falls with each other.
     trust: Cell<u32>,
+    /// The most that the machine can spare.
+    spare_bytes: Cell<u64>,
+    /// What has come or gone since [`InodeCache::cache_turned_over`] last returned, and a signal that this is much.
+    moved_bytes: Cell<u64>,
+    turnover: Notify,
 }
 
 /// An inode's hold on its [`Contents`]. Dropping it empties and closes them for good.
@@ -74,8 +80,10 @@ impl Queue {
     }
 }
 
+/// An allocator has about four sizes between one power of two and the next.
 fn cost(start: u64, run: &Run) -> u64 {
-    run.end - start + RUN_OVERHEAD_BYTES
+    let bytes = run.end - start;
+    bytes.next_multiple_of(bytes.next_power_of_two() / 8) + RUN_OVERHEAD_BYTES
 }
 
 impl ByteCache {
@@ -87,6 +95,9 @@ impl ByteCache {
             awaited_bytes: Cell::new(0),
             last_id: Cell::new(0),
             trust: Cell::new(TRUST_MAX),
+            spare_bytes: Cell::new(total_bytes as u64),
+            moved_bytes: Cell::new(0),
+            turnover: Notify::new(),
         })
     }
 
@@ -99,10 +110,23 @@ impl ByteCache {
         self.trust.get() > TRUST_MAX / 2 || self.last_id.get().is_multiple_of(PROBE_EVERY)
     }
 
+    /// What is theirs however much else wants memory.
+    fn least_bytes(&self) -> u64 {
+        self.total_bytes / 16
+    }
+
+    fn count_turnover(&self, bytes: u64) {
+        self.moved_bytes.update(|sum| sum + bytes);
+        if self.moved_bytes.get() > self.least_bytes() {
+            self.turnover.notify_one();
+        }
+    }
+
     fn remove(&self, state: &mut State, start: u64) {
         if let Some(run) = state.runs.remove(&start) {
             _ = self.newcomers.borrow_mut().remove(start, &run)
                 || self.regulars.borrow_mut().remove(start, &run);
+            self.count_turnover(run.end - start);
         }
         if state.runs.is_empty() {
             // An empty map keeps its last node.
@@ -137,6 +161,7 @@ impl ByteCache {
     /// Makes a place for `bytes`, of which `contents` have none.
     pub fn expect(self: &Rc<Self>, contents: &Arc<Contents>, bytes: Range<u64>, is_guess: bool) -> Awaited {
         self.last_id.update(|id| id + 1);
+        self.count_turnover(bytes.end - bytes.start);
         self.awaited_bytes.update(|sum| sum + (bytes.end - bytes.start));
         let (id, mut usage) = (self.last_id.get(), Usage::default());
         usage.is_guess = is_guess;
@@ -209,11 +234,38 @@ impl InodeCache {
         inode.contents.borrow_mut().get_or_insert_with(new).contents.clone()
     }
 
-    /// How much memory the bytes of files may take just now. A sixteenth of the whole is always theirs.
+    /// How much memory the bytes of files may take just now.
     pub(crate) fn room_for_bytes(&self) -> u64 {
         let metadata = self.inodes.borrow().len() * INODE_BYTES + self.nodes.borrow().len() * BLOCK_BYTES;
-        let total = self.byte_cache.total_bytes;
-        total.saturating_sub(metadata as u64).max(total / 16)
+        let cache = &self.byte_cache;
+        cache
+            .total_bytes
+            .saturating_sub(metadata as u64)
+            .min(cache.spare_bytes.get())
+            .max(cache.least_bytes())
+    }
+
+    /// Waits until a sixteenth of the cache has been filled or freed since the last call. It is for one task.
+    pub async fn cache_turned_over(&self) {
+        while self.byte_cache.moved_bytes.get() <= self.byte_cache.least_bytes() {
+            self.byte_cache.turnover.notified().await;
+        }
+        self.byte_cache.moved_bytes.set(0);
+    }
+
+    /// Whether [`InodeCache::note_memory`] could free any.
+    pub fn can_give_up_bytes(&self) -> bool {
+        self.byte_cache.bytes() > self.byte_cache.least_bytes()
+    }
+
+    /// Gives up half of the cached bytes if the machine `is_short` of memory, and otherwise allows some more again.
+    pub fn note_memory(&self, is_short: bool) {
+        let cache = &self.byte_cache;
+        cache.spare_bytes.update(|spare| match is_short {
+            true => cache.bytes() / 2,
+            false => cache.total_bytes.min(spare + 2 * cache.least_bytes()),
+        });
+        self.evict_bytes();
     }
 
     /// Follows whatever has added to the caches.

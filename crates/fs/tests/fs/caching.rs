@@ -93,6 +93,28 @@ fn bytes_make_room_for_inodes() {
 }
 
 #[test]
+fn bytes_give_way_while_the_machine_is_short_of_memory() {
+    const CACHE: u64 = 16 * MIB;
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount_with(Config { cache_bytes: CACHE as usize, ..Config::default() }).await;
+        let file = make(&node, 1, 8 * MIB).await;
+        let squeeze = node.run(async move |fs| {
+            let ((handle, _), expected) = (fs.open(file).await.unwrap(), noise(1, 8 * MIB));
+            read_in_order(fs, &handle, &expected, 64 * KIB).await;
+            while fs.can_give_up_bytes() {
+                fs.note_memory(true);
+            }
+            read_in_order(fs, &handle, &expected, 64 * KIB).await;
+            assert!(cached_bytes(fs) <= CACHE / 15);
+            (0..8).for_each(|_| fs.note_memory(false));
+            read_in_order(fs, &handle, &expected, 64 * KIB).await;
+            assert!(cached_bytes(fs) >= 8 * MIB);
+        });
+        squeeze.await;
+    });
+}
+
+#[test]
 fn scattered_reads_stop_fetching_their_surroundings_if_nobody_wants_those() {
     on_volume(512 * MIB, async |rig| {
         let node = rig.mount_with(Config { cache_bytes: 16 * MIB as usize, ..Config::default() }).await;

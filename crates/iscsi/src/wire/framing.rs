@@ -68,11 +68,11 @@ impl Inbox {
     /// Reads once. Call it only after [`Self::take`] has returned `None`.
     pub async fn fill(&mut self, stream: &mut (impl AsyncRead + Unpin)) -> io::Result<()> {
         let received = match &mut self.partial {
-            Some((header, data)) => {
-                let missing = self.digests.body_bytes(header) - data.len();
+            Some((header, data)) if data.len() < padded(header.data_bytes()) => {
+                let missing = padded(header.data_bytes()) - data.len();
                 stream.read_buf(&mut data.limit(missing)).await?
             }
-            None => {
+            _ => {
                 self.buffer.reserve(INBOX_BYTES - self.buffer.len());
                 stream.read_buf(&mut self.buffer).await?
             }
@@ -101,14 +101,18 @@ impl Inbox {
             if digests.header && !is_intact(headers) {
                 return Err(Refused(header, "fails its header digest; check the network"));
             }
-            let mut body = Vec::with_capacity(digests.body_bytes(&header));
-            body.extend_from_slice(&arrived[..arrived.len().min(digests.body_bytes(&header))]);
+            // The digest stays out. Four bytes more than a power of two would cost the cache a quarter more memory.
+            let mut body = Vec::with_capacity(padded(header.data_bytes()));
+            body.extend_from_slice(&arrived[..arrived.len().min(padded(header.data_bytes()))]);
             self.buffer.advance(headers_bytes + body.len());
             self.partial = Some((header, body));
         }
-        let whole = self.partial.take_if(|(header, body)| body.len() == digests.body_bytes(header));
-        let Some((header, mut body)) = whole else { return Ok(None) };
-        if digests.data && !body.is_empty() && !is_intact(&body) {
+        let is_whole = |(header, body): &mut (Header, Vec<u8>)| {
+            body.len() == padded(header.data_bytes())
+                && body.len() + self.buffer.len() >= digests.body_bytes(header)
+        };
+        let Some((header, mut body)) = self.partial.take_if(is_whole) else { return Ok(None) };
+        if digests.data && !body.is_empty() && self.buffer.get_u32_le().to_le_bytes() != digest(&body) {
             return Err(Refused(header, "fails its data digest; check the network"));
         }
         body.truncate(header.data_bytes());
