@@ -202,6 +202,7 @@ impl Scrub<'_> {
                 Err(Error::Stale) => return Ok(None),
                 at_rest => at_rest?,
             };
+            allmend_env::reached("a scrub read a file again");
             failpoint("scrub.before_locked_read").await;
             let reading = read(&at_rest.inode()).await;
             match at_rest.confirm().await {

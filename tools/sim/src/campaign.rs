@@ -89,6 +89,14 @@ const REQUIRED_OF_KILLS: &[(u64, &str)] = &[
     (100, "an owner asked for a confirmation"),
 ];
 
+/// The same for a campaign with quotas, and for one with scrubs.
+const REQUIRED_OF_QUOTAS: &[(u64, &str)] = &[
+    (200, "a poll did without a silent node"),
+    (200, "a call relabelled the directories above it"),
+    (5000, "a rename relabelled the tree that it moved"),
+];
+const REQUIRED_OF_SCRUBS: &[(u64, &str)] = &[(20, "a scrub has ended"), (200, "a scrub read a file again")];
+
 /// The sum of many runs.
 #[derive(Debug, Default)]
 pub struct Campaign {
@@ -117,6 +125,8 @@ impl Campaign {
         let required = match options {
             Options { kills: Some(_), .. } => REQUIRED_OF_KILLS,
             Options { syscalls: true, .. } => REQUIRED_OF_SYSCALLS,
+            Options { quotas: true, .. } => REQUIRED_OF_QUOTAS,
+            Options { scrubs: true, .. } => REQUIRED_OF_SCRUBS,
             _ => REQUIRED,
         };
         let (next, campaign) =

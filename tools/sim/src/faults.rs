@@ -92,6 +92,12 @@ impl Farm {
                 growths += 1;
                 self.start_growth(growths);
             }
+            if self.scenario.has_quotas && !one_in(4) {
+                self.start_quota_change();
+            }
+            if self.scenario.has_scrubs && one_in(3) {
+                self.start_scrub();
+            }
             // Time passes only where tasks wait, so this lands on any await of the calls under way.
             sleep(up_to_ms(&[2, 8, 30])).await;
             if dice::below(4) < blows_in_four {

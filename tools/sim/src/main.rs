@@ -35,6 +35,12 @@ struct Args {
     // bugs. Turn it on after a change of that crate. See `journal/decisions/kernel-model.md`.
     #[arg(long)]
     syscalls: bool,
+    /// Add and remove quotas amid the calls
+    #[arg(long)]
+    quotas: bool,
+    /// Scrub the volume amid the calls
+    #[arg(long)]
+    scrubs: bool,
     /// With --syscalls: kill the programs in these calls, and start others in their place
     // It finds what a killed call leaves behind: `all` showed
     // `journal/bugs/a-killed-rename-made-lookups-say-estale.md` in 7 of 5,000 seeds. Off, since it leaves more seeds
@@ -56,7 +62,14 @@ fn main() -> ExitCode {
     if let Some(seed) = args.replay {
         let run = allmend_sim::run(
             seed,
-            &Options { plant: args.plant, syscalls: args.syscalls, kills: args.kills, log: Some(args.log) },
+            &Options {
+                plant: args.plant,
+                syscalls: args.syscalls,
+                kills: args.kills,
+                quotas: args.quotas,
+                scrubs: args.scrubs,
+                log: Some(args.log),
+            },
         );
         println!("seed {seed}, trace {:016x}: {}", run.trace, run.failure.as_deref().unwrap_or("passed"));
         return ExitCode::from(u8::from(run.failure.is_some()));
@@ -67,7 +80,14 @@ fn main() -> ExitCode {
     let threads = args.threads.or(std::thread::available_parallelism().ok().map(usize::from)).unwrap_or(1);
     let (start, options) = (
         Instant::now(),
-        Options { plant: args.plant, syscalls: args.syscalls, kills: args.kills, log: None },
+        Options {
+            plant: args.plant,
+            syscalls: args.syscalls,
+            kills: args.kills,
+            quotas: args.quotas,
+            scrubs: args.scrubs,
+            log: None,
+        },
     );
     let campaign =
         Campaign::run(args.from..args.from + args.seeds, threads, &options, |seed, run, so_far| {

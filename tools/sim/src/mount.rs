@@ -120,6 +120,10 @@ impl Mount {
         let leave = async {
             self.told_to_leave.notified().await;
             join_all(clients).await;
+            // A scrub's step counts as a client too.
+            while self.clients.get() > 0 {
+                allmend_env::sleep(std::time::Duration::from_millis(5)).await;
+            }
             self.kernel.clear();
             if let Some(machine) = &machine {
                 machine.unmount().await;

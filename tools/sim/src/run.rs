@@ -14,7 +14,7 @@ use crate::dice::{one_in, pick_any};
 use crate::farm::Farm;
 use crate::scenario::{MIB, Scenario};
 use crate::syscalls::{end_famine, fill_volume, starve};
-use crate::{mount, setup, thin};
+use crate::{mount, quotas, setup, thin};
 
 /// What may be left over when a preallocation of one block is refused: room for its tree to grow.
 const FULL_SLACK_BLOCKS: u64 = 8;
@@ -37,6 +37,10 @@ pub struct Options {
     pub syscalls: bool,
     /// In which calls those programs are killed, if in any.
     pub kills: Option<Kills>,
+    /// Whether quotas are added and removed amid the calls.
+    pub quotas: bool,
+    /// Whether the volume is scrubbed amid the calls.
+    pub scrubs: bool,
     /// Prints what passes this `tracing` filter, with virtual time and host.
     pub log: Option<String>,
 }
@@ -67,11 +71,16 @@ pub fn run(seed: u64, options: &Options) -> Run {
     let mut sim = Sim::new(seed);
     options.plant.into_iter().for_each(sim::plant);
     options.log.iter().for_each(|filter| sim.print_log(filter));
-    let farm = Farm::new(if options.syscalls {
+    let mut scenario = if options.syscalls {
         Scenario::draw_for_syscalls(seed, options.kills)
     } else {
         Scenario::draw(seed)
-    });
+    };
+    (scenario.has_quotas, scenario.has_scrubs) = (options.quotas, options.scrubs);
+    if options.quotas && one_in(2) {
+        scenario.focus = "fs.quota.";
+    }
+    let farm = Farm::new(scenario);
     tracing::info!("{:?}", farm.scenario);
     let ended = catch_unwind(AssertUnwindSafe(|| sim.block_on(live(&farm)))).map_err(|panic| {
         let text =
@@ -144,6 +153,15 @@ async fn live(farm: &Rc<Farm>) {
         fs.sync().await.ok().map(|()| farm.layout().files + files)
     })
     .await;
+    if farm.scenario.has_quotas {
+        let counted =
+            on_any_node(farm, "the quotas are at rest", async |_, _, fs| quotas::count_at_rest(&fs).await)
+                .await;
+        assert!(
+            counted.is_none_or(|counted| counted >= files),
+            "{files} files have names, and the quota has {counted:?}"
+        );
+    }
     if farm.scenario.workload.is_some() && one_in(4) {
         on_any_node(farm, "the volume is nearly full", async |farm, _, fs| fill_volume(&farm, &fs).await)
             .await;
@@ -216,7 +234,7 @@ async fn check_volume(farm: &Farm, named_files: u64, is_full: bool) {
         allmend_fsck::check(&disk, Default::default()).await.unwrap_or_else(|error| panic!("fsck: {error}"));
     assert!(report.is_clean(), "fsck: {report}");
     let usage = report.usage;
-    let counts = named_files..=named_files + usage.orphans;
+    let counts = named_files..=named_files + usage.orphans + u64::from(farm.scenario.has_quotas);
     assert!(counts.contains(&usage.files), "fsck: {named_files} files have names, but: {report}");
     let has_space = usage.orphans > 0 || usage.used_blocks + FULL_SLACK_BLOCKS < usage.space_blocks;
     assert!(!(is_full && has_space), "false ENOSPC: there was space to be had at the end: {report}");

@@ -49,6 +49,9 @@ pub struct Scenario {
     pub free_blocks: Option<u64>,
     /// How many times the disk is enlarged, each time in a rush, and a node told to grow the volume.
     pub growths: u64,
+    /// Whether quotas are added and removed meanwhile, and whether the volume is scrubbed.
+    pub has_quotas: bool,
+    pub has_scrubs: bool,
     pub journal: allmend_journal::Config,
     pub cache_bytes: usize,
     pub unmapping: Unmapping,
@@ -136,6 +139,8 @@ impl Scenario {
                 + if free_blocks.is_none() && one_in(4) { 8192 } else { 256 } * MIB,
             free_blocks,
             growths: weighted(&[(10, 0), (1, 1), (1, 2)]),
+            has_quotas: false,
+            has_scrubs: false,
             journal: draw_journal(),
             // A run lasts a few seconds. But zeros in all free space would hide a file that shows old bytes.
             unmapping: Unmapping { period: Duration::from_millis(150), bytes_per_second: (seed % 2) << 33 },

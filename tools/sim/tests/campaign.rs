@@ -31,6 +31,12 @@ fn every_promise_holds_for_programs_that_are_killed_in_their_calls() {
     );
 }
 
+#[test]
+fn every_promise_holds_while_quotas_come_and_go_and_scrubs_run() {
+    let options = Options { quotas: true, scrubs: true, ..Options::default() };
+    expect_no_failure(Campaign::run(0..300, cores().min(8), &options, |_, _, _| true), "--quotas --scrubs ");
+}
+
 fn expect_no_failure(campaign: Campaign, flags: &str) {
     println!("{campaign}");
     if let Some((seed, failure)) = campaign.failures.first_key_value() {

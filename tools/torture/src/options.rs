@@ -53,6 +53,11 @@ pub struct Options {
     // `docs/reliability.md`.
     #[arg(long)]
     pub fine_print: bool,
+    /// Add the faults `overrun` and `recount`, which set quotas
+    // Off, since `recount` gives the whole load a quota, and the usual run is of a volume without. Turn it on after a
+    // change of allocation or of names. See `journal/decisions/quotas.md`.
+    #[arg(long)]
+    pub quotas: bool,
     /// Add clients that check times, former owners, capabilities, sendfile, flock, long names and files that
     /// have no name
     // It checks more promises; what it alone finds was not measured. Off, to keep a plain run light. Turn it on
@@ -145,6 +150,7 @@ impl Options {
             Fault::Full => self.size_bytes() <= FILLABLE_BYTES,
             Fault::Link | Fault::Blip | Fault::Fence => self.fine_print,
             Fault::Failover | Fault::SlowFailover | Fault::DeadlyFailover => self.controllers > 1,
+            Fault::Overrun | Fault::Recount => self.quotas,
             Fault::Brim | Fault::Grow => false,
             _ => true,
         };

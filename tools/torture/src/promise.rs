@@ -90,5 +90,7 @@ promises! {
     PresentOwner: "only the present owner may chmod, whatever his kernel knows",
     SavedOver: "a reader gets no zeros while another node saves over the file",
     NoOldTime: "threads that stat at once see no time that has been replaced",
+    QuotaHolds: "a quota refuses writes at its limit, give or take a dead node's allowance",
+    QuotaCounted: "a tree's count is finished, whichever node dies meanwhile",
     ContestedName: "a name that users fight over gives only a local file system's errors",
 }

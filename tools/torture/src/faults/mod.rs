@@ -10,6 +10,7 @@ mod failover;
 mod full;
 mod grow;
 mod pause;
+mod quota;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -75,6 +76,10 @@ pub enum Fault {
     SlowFailover,
     /// the same, while a node is killed or stopped, and then a second that may be fencing it is killed
     DeadlyFailover,
+    /// kill a node while all write into one quota until they are refused
+    Overrun,
+    /// kill a node while the whole load is being given a quota, or is losing it
+    Recount,
 }
 
 impl Fault {
@@ -107,6 +112,8 @@ impl Fault {
             Self::Grow => vec![Grows],
             Self::Failover | Self::SlowFailover => vec![],
             Self::DeadlyFailover => vec![Durable, Recovered],
+            Self::Overrun => vec![QuotaHolds, Recovered],
+            Self::Recount => vec![QuotaCounted, Recovered],
             Self::Restart => vec![LeavesNothingBehind],
             Self::Hiccup | Self::DiskCrash | Self::DiskStall => vec![],
         };
@@ -186,6 +193,8 @@ impl Nemesis<'_> {
             Fault::Fence => self.fence(),
             Fault::Brim => self.brim(),
             Fault::Grow => self.grow(),
+            Fault::Overrun => self.overrun(),
+            Fault::Recount => self.recount(),
             Fault::Failover => self.failover(),
             Fault::SlowFailover => self.slow_failover(),
             Fault::DeadlyFailover => self.deadly_failover(),

@@ -64,7 +64,7 @@ use frames::Frame;
 use notes::Note;
 pub use posix::DEAD_MOUNT_ERRNOS;
 pub use probe::Repertoire;
-pub use space::Space;
+pub use space::{QUOTA_WRITE_BYTES, Space};
 use target::{Target, Turns};
 
 use crate::history::{BLANK, Op, Stamp};

@@ -5,14 +5,16 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
-use rustix::fs::AtFlags;
+use rustix::fs::{AtFlags, OFlags};
 
 use super::client::{Client, Step};
-use super::posix::list;
+use super::posix::{list, open_at, stat_at};
 use crate::history::Chore;
 use crate::pattern::{Family, Pattern};
 
 const WRITE_BYTES: usize = 1 << 20;
+/// How much is written into a quota at a time.
+pub const QUOTA_WRITE_BYTES: u64 = 128 << 10;
 
 /// The size of a volume, and how much of it is free.
 #[derive(Clone, Copy, Default)]
@@ -47,6 +49,35 @@ impl Client {
             len_bytes.fetch_add(written as u64, SeqCst);
         }
         self.chore(Chore::Sync, || file.sync_all())
+    }
+
+    /// Writes a new file under `dir` until a quota refuses it, or it has `limit_bytes`. Closing it must succeed.
+    pub fn write_until_refused(&mut self, dir: &str, limit_bytes: u64) -> Step {
+        fn unless_refused<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+            let is_refusal = |error: &io::Error| error.kind() == io::ErrorKind::QuotaExceeded;
+            result.map(Some).or_else(|error| if is_refusal(&error) { Ok(None) } else { Err(error) })
+        }
+        let (stamp, root) = (self.load.stamp(), self.root.clone());
+        let create = || open_at(&root, &format!("{dir}/{stamp}"), OFlags::WRONLY | OFlags::CREATE);
+        let Some(file) = self.chore(Chore::Create, || unless_refused(create()))? else { return Ok(()) };
+        let (bytes, mut len_bytes) =
+            (Pattern::new(Family::Filler, 0).fill(stamp, QUOTA_WRITE_BYTES as usize), 0);
+        while len_bytes < limit_bytes
+            && let Some(written) =
+                self.chore(Chore::Write, || unless_refused(file.write_at(&bytes, len_bytes)))?
+        {
+            len_bytes += written as u64;
+        }
+        self.close(file)
+    }
+
+    /// The sizes of the files in `dir`, added up.
+    pub fn weigh(&mut self, dir: &str) -> Step<u64> {
+        let root = self.root.clone();
+        let names = self.chore(Chore::List, || list(&root, dir))?;
+        let size =
+            |name| Ok(self.chore(Chore::Stat, || stat_at(&root, &format!("{dir}/{name}")))?.st_size as u64);
+        names.into_iter().map(size).sum()
     }
 
     /// Removes all that is under the directory at `path`.

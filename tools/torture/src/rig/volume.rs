@@ -1,11 +1,12 @@
-//! The commands that look at the volume as a whole: mkfs, status, fence, grow and fsck.
+//! The commands that look at the volume as a whole: mkfs, status, fence, grow, quota and fsck.
 
 use std::fs::File;
 use std::net::SocketAddr;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use allmend_rig::Launcher;
+use allmend_rig::{Launcher, Process};
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
@@ -20,6 +21,11 @@ const FSCK_LINES: usize = 12;
 #[derive(Deserialize)]
 struct Status {
     slots: Vec<Slot>,
+}
+
+#[derive(Deserialize)]
+struct Quota {
+    state: String,
 }
 
 /// What `allmend status` says of one slot.
@@ -98,6 +104,32 @@ impl Rig {
         let (status, output) = self.cluster.run("grow", self.command("grow", &[]), PATIENCE)?;
         self.remark(Promise::Grows, status.success(), |_| format!("grow ended with {status}: {output}"));
         Ok(())
+    }
+
+    fn quota_command(&self, order: &[&str], dir: &Path) -> Command {
+        let mut command = self.cluster.launcher.allmend();
+        command.arg("quota").args(order).arg(dir);
+        command
+    }
+
+    /// Runs `allmend quota` on `dir`, and returns what it has printed.
+    pub fn quota(&self, order: &[&str], dir: &Path) -> Result<String> {
+        let (status, output) = self.cluster.run("quota", self.quota_command(order, dir), PATIENCE)?;
+        ensure!(status.success(), "`quota {}` said: {output}", order.join(" "));
+        Ok(output)
+    }
+
+    /// Starts to do the same.
+    pub fn start_quota(&self, order: &[&str], dir: &Path) -> Result<Process> {
+        self.cluster.start("quota-interrupted", self.quota_command(order, dir))
+    }
+
+    /// The state of each quota in or around `dir`.
+    pub fn quota_states(&self, dir: &Path) -> Result<Vec<String>> {
+        let output = self.quota(&["show", "--json"], dir)?;
+        let quotas: Vec<Quota> =
+            serde_json::from_str(&output).with_context(|| format!("quota show said: {output}"))?;
+        Ok(quotas.into_iter().map(|quota| quota.state).collect())
     }
 
     /// Checks, with no node running, that none has left a slot behind.
