@@ -287,3 +287,14 @@ fn the_example_farm_renders_every_frame_right_while_its_nodes_are_killed() {
     let report = farm.run_command(run).expect_success();
     assert!(report.contains("is put back") && report.contains("All 16 frames"), "{report}");
 }
+
+#[test]
+fn the_example_farm_renders_every_frame_right_while_its_nodes_are_upgraded_and_cut_off() {
+    let farm = Farm::empty(Setup::default());
+    let mut run = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/render-farm/run"));
+    run.arg("16").arg(farm.dir()).env("ALLMEND", env!("CARGO_BIN_EXE_allmend"));
+    run.env("POVRAY_OPTIONS", "+W96 +H54").env("CUT_SECONDS", "2");
+    let report = farm.run_command(run).expect_success();
+    let (upgrades, _) = report.split_once("CUTTING").unwrap();
+    assert!(!upgrades.contains("is put back") && report.contains("All 16 frames"), "{report}");
+}

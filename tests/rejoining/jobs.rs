@@ -313,3 +313,90 @@ fn the_mount_dies_if_a_loser_cannot_be_kept_from_it() {
     mount.wait();
     rig.finish();
 }
+
+#[test]
+fn a_daemon_fails_that_has_kept_the_lock_of_a_job_that_has_ended() {
+    let rig = Rig::new(&[]);
+    rig.put("lock", "x");
+    let starter = rig.job(
+        "fcntl.flock(os.open('lock', os.O_RDONLY), fcntl.LOCK_EX)
+child(lambda: (os.setsid(), pause(), attempt('daemon', lambda: put('guarded'))))",
+    );
+    starter.wait();
+    rig.replace_node(Fault::Kill, || {});
+    starter.go("half");
+    crate::common::wait_until("the daemon", || starter.log().contains("daemon: "));
+    starter.expect(&["daemon: EIO"]);
+    rig.finish();
+}
+
+/// The node reads the unlock when it wakes, before it has heard of its fence.
+#[test]
+fn a_job_fails_that_lets_go_of_a_lock_after_it_was_lost() {
+    let rig = Rig::new(&[]);
+    rig.put("lock", "x");
+    let job = rig.job(
+        "fd = os.open('lock', os.O_RDONLY); fcntl.flock(fd, fcntl.LOCK_EX); pause(); say('at unlock')
+attempt('unlock', lambda: fcntl.flock(fd, fcntl.LOCK_UN)); attempt('put', lambda: put('done'))",
+    );
+    rig.replace_node(Fault::Pause, || {
+        rig.shell("flock 1/lock true");
+        job.go("half");
+        job.wait_for_log("at unlock");
+    });
+    job.expect(&["unlock: EIO", "put: EIO"]);
+    rig.finish();
+}
+
+#[test]
+fn a_job_fails_that_has_loaded_a_lost_store_and_closed_the_file() {
+    let rig = Rig::new(&[]);
+    rig.put("mapped", "old");
+    let storer = rig.job("pages = mmap.mmap(os.open('mapped', os.O_RDWR), 0); pages[:]; pause(); pages[:] = b'BAD'; pause('stored')");
+    let witness = rig.job(
+        "from ctypes import *; libc = CDLL(None); libc.mmap.restype = c_void_p
+# A close would have the store written back, and so it comes first.
+fd = os.open('mapped', os.O_RDONLY); pages = libc.mmap(None, 3, mmap.PROT_READ, mmap.MAP_PRIVATE, fd, c_long(0)); os.close(fd); pause()
+while string_at(pages, 3) != b'BAD': pass
+say(string_at(pages, 3)); libc.munmap(c_void_p(pages), 3); pause('closed'); attempt('put', lambda: put('done'))",
+    );
+    // No write-back gets as far as to be entered.
+    rig.set_failpoints("fuse.write_mapped.before_write hold");
+    [&witness, &storer].iter().for_each(|job| job.go("half"));
+    witness.wait_for_log("at closed");
+    crate::common::wait_until("the release", || rig.node(0).counter("/fuse/open") == 1);
+    rig.replace_node(Fault::Kill, || {});
+    witness.go("closed");
+    witness.expect(&["b'BAD'", "put: EIO"]);
+    rig.finish();
+}
+
+#[test]
+fn a_running_program_that_is_written_to_meanwhile_gets_none_of_the_new_bytes() {
+    let rig = Rig::new(&[]);
+    rig.shell("cp /bin/cat 1/cat");
+    let job = rig.job(
+        "program = subprocess.Popen(['./cat'], stdin=-1, stdout=-1); program.stdin.write(b'x'); program.stdin.flush(); program.stdout.read(1)
+pause(); program.stdin.close(); say(program.wait())",
+    );
+    rig.replace_node(Fault::Kill, || _ = rig.shell("cat /bin/true 1<> 1/cat"));
+    job.expect(&["-7"]);
+    rig.finish();
+}
+
+#[test]
+fn a_job_fails_whose_copy_is_lost() {
+    let rig = Rig::new(&[]);
+    [("from", "BAD"), ("to", "old")].iter().for_each(|(name, contents)| rig.put(name, contents));
+    let job = rig.job(
+        "ends = os.open('from', os.O_RDONLY), os.open('to', os.O_WRONLY); pause()
+os.copy_file_range(*ends, 3); pause('copied'); attempt('close', lambda: os.close(ends[1]))",
+    );
+    rig.set_failpoints(NO_COMMITS);
+    job.go("half");
+    job.wait_for_log("at copied");
+    rig.replace_node(Fault::Kill, || {});
+    job.go("copied");
+    job.expect(&["close: EIO"]);
+    rig.finish();
+}

@@ -152,7 +152,8 @@ impl Rig {
         }
     }
 
-    fn fences(&self) -> usize {
+    /// How often node 0 has been fenced.
+    pub fn fences(&self) -> usize {
         [1, 2].map(|index| self.node(index).log().matches("(node0) is fenced").count()).iter().sum()
     }
 }

@@ -166,3 +166,20 @@ fn a_job_can_be_killed_while_its_mount_has_no_node() {
     wait_until("the successor", || super::rig::mounts(&mount) == 2);
     rig.finish();
 }
+
+/// To read them all in one turn would cost the successor its lease, and the next one too.
+#[test]
+fn a_kernel_with_very_many_inodes_is_taken_over_at_the_first_try() {
+    let rig = Rig::new(&["--lazy-names"]);
+    let job = rig.job(
+        "for d in range(300):
+    os.mkdir(str(d))
+    for f in range(500): os.mknod(f'{d}/{f}')
+os.chdir('299'); os.fsync(os.open('.', os.O_RDONLY)); pause(); say(len(os.listdir('.')) + os.stat('../7/7').st_size)",
+    );
+    rig.replace_node(Fault::Kill, || rig.put("7/7", "x"));
+    rig.upgrade();
+    job.expect(&["501"]);
+    assert_eq!(rig.fences(), 1);
+    rig.finish();
+}

@@ -127,7 +127,7 @@ impl Session {
         if let Some((link, watchdog)) = link.as_ref().zip(watchdog.as_ref().ok()) {
             let gate = watchdog.gate.iter().map(|gate| gate.0.as_fd());
             let descriptors = Vec::from_iter([device.as_fd()].into_iter().chain(gate));
-            link.keep_tables(&adapter, None, &first_request, options)?;
+            link.keep_tables(&adapter, &mountpoint, None, &first_request, options).await?;
             link.has_mounted(&adapter, &mountpoint, &first_request, options, &descriptors)?;
             link.begin_serving(&adapter);
         }
@@ -149,7 +149,7 @@ impl Session {
         // To drop it would end the connection.
         let watchdog = ManuallyDrop::new(watchdog);
         let adapter = Adapter::showing(root, options.birth_times, fs, device.clone(), features);
-        link.keep_tables(&adapter, Some(tables), &first_request, options)?;
+        link.keep_tables(&adapter, &mountpoint, Some(tables), &first_request, options).await?;
         let number = |request: &Bytes| Some(InHeader::read_from_prefix(request).ok()?.0.unique);
         let unanswered = Vec::from_iter(held.iter().filter_map(number));
         let requests = read_requests(&adapter, &device, held);

@@ -206,7 +206,7 @@ impl Inodes {
     /// All of them, oldest first.
     pub fn all(&self) -> Vec<Rc<Inode>> {
         let mut all = Vec::from_iter(self.by_id.values().cloned());
-        all.sort_unstable_by_key(|inode| inode.id.0);
+        all.sort_by_cached_key(|inode| inode.id.0);
         all
     }
 

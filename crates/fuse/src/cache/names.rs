@@ -22,7 +22,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::inodes::{File, Inode, Name};
-use super::receipts::{Receipts, WAIT_MAX};
+use super::receipts::{Receipt, Receipts, WAIT_MAX};
 use super::{Cache, count};
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
@@ -197,23 +197,19 @@ impl Cache {
         inodes.iter().filter(|_| !planted(Bug::NameOutlivesLease)).for_each(|inode| drop(self.doubt(inode)));
     }
 
-    /// The same for the `inodes` that an earlier process has told the kernel of, to threads that are not known and
-    /// `may_be_late`.
-    pub(super) fn doubt_inherited(&self, inodes: &[Rc<Inode>], may_be_late: bool) {
-        let receipt = may_be_late.then(|| self.receipts.expect(0));
-        for inode in inodes.iter().filter(|inode| inode.id != NodeId::ROOT && self.kernel.can_expire_names())
-        {
-            // One that has lost its name here may have it still in the kernel.
-            let name = inode.name().unwrap_or((inode.last_parent(), Bytes::new()));
-            let Some(dir) = self.inode(name.0).filter(|dir| dir.file.id.is_directory()) else { continue };
-            if inode.has_name(&name) {
-                dir.entries().trusted.borrow_mut().insert(name.1.clone(), inode.id);
-            }
-            inode.trust.name.replace(Some(name));
-            inode.trust.standing.set(Standing::Trusted);
-            receipt.iter().for_each(|receipt| inode.trust.receipts.add(receipt.clone()));
-            self.doubt(inode);
+    /// The same for an inode that an earlier process has told the kernel of, perhaps in a reply that is `late`.
+    pub(super) fn doubt_inherited(&self, inode: &Inode, late: Option<&Rc<Receipt>>) {
+        // One that has lost its name here may have it still in the kernel.
+        let name = inode.name().unwrap_or((inode.last_parent(), Bytes::new()));
+        let dir = self.inode(name.0).filter(|dir| dir.file.id.is_directory());
+        let Some(dir) = dir.filter(|_| self.kernel.can_expire_names()) else { return };
+        if inode.has_name(&name) {
+            dir.entries().trusted.borrow_mut().insert(name.1.clone(), inode.id);
         }
+        inode.trust.name.replace(Some(name));
+        inode.trust.standing.set(Standing::Trusted);
+        late.iter().for_each(|&receipt| inode.trust.receipts.add(receipt.clone()));
+        self.doubt(inode);
     }
 
     /// Has whoever next asks at the gate wait for the name of `inode`. Returns that directory, if the name is in doubt.

@@ -13,35 +13,37 @@ use crate::protocol::abi::NodeId;
 use crate::tables::{Field, Tables};
 
 impl Cache {
-    /// Adds the inodes in `tables`, and keeps those up to date from now on.
-    pub fn restore(&self, tables: &Rc<Tables>) {
-        self.restore_inodes(tables);
-        let inodes = self.inodes.borrow().all();
+    /// Adds the inodes in `tables`, and keeps those up to date from now on. There may be millions.
+    pub async fn restore(&self, tables: &Rc<Tables>) {
+        self.inodes.borrow_mut().keep_in(tables.clone(), tables.header.get(Field::LastInode));
+        let (mut restored, pace) = (Vec::new(), Pace::default());
+        for record in tables.inode_records() {
+            pace.step().await;
+            restored.push(self.inodes.borrow_mut().restore(record, Attributes::new(record.told())));
+        }
         // A node that has handed over has seen each reply take effect.
-        self.doubt_inherited(&inodes, tables.header.get(Field::IsOrderly) == 0);
-    }
-
-    fn restore_inodes(&self, tables: &Rc<Tables>) {
-        let inodes = &mut *self.inodes.borrow_mut();
-        let restore = |record| inodes.restore(record, Attributes::new(record.told()));
-        for inode in Vec::from_iter(tables.inode_records().map(restore)) {
+        let late = (tables.header.get(Field::IsOrderly) == 0).then(|| self.receipts.expect(0));
+        for inode in restored {
+            pace.step().await;
             let record = inode.record.expect("it was made from one");
             inode.attributes.rights.are_behind.set(true);
-            for size in
-                [0, LAST_SIZE].into_iter().filter(|_| record.told().mode & libc::S_IFMT == libc::S_IFREG)
-            {
-                inode.size.may_become(size);
-                inode.size.mention(size);
+            if record.told().mode & libc::S_IFMT == libc::S_IFREG {
+                for size in [0, LAST_SIZE] {
+                    inode.size.may_become(size);
+                    inode.size.mention(size);
+                }
             }
             if record.may_have_pages() {
                 inode.filled.may_be_anything();
             }
             match record.place() {
-                (Some(parent), Some(name)) => inodes.give_name((parent, name), inode),
+                (Some(parent), Some(name)) => {
+                    self.inodes.borrow_mut().give_name((parent, name), inode.clone())
+                }
                 (parent, _) => inode.last_parent.set(parent.unwrap_or(NodeId::ROOT)),
             }
+            self.doubt_inherited(&inode, late.as_ref());
         }
-        inodes.keep_in(tables.clone(), tables.header.get(Field::LastInode));
     }
 
     /// Ends every timeout of attributes, and so closes every gate, so that the kernel asks before it believes anything. Returns the inodes.

@@ -57,6 +57,8 @@ pub struct Mounted {
     pub first_request: Vec<u8>,
     pub volume: [u8; 16],
     pub root: [u8; 16],
+    /// The inode of the PID namespace in which requests name their senders.
+    pub pid_namespace: u64,
     /// The options that have shaped the kernel's side, as they are typed.
     pub options: Vec<String>,
 }

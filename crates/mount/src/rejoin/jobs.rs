@@ -28,12 +28,13 @@ use rustix::process::{Pid, test_kill_process, test_kill_process_group};
 use serde::{Deserialize, Serialize};
 
 use super::processes::{self, Process};
+use crate::mountpoint::Connection;
 use crate::threads::spawn_blocking;
 
 const FORGET_AFTER: Duration = Duration::from_millis(500);
 
-/// How long a look at the mappings of barred processes may take.
-const LOOK_MAX: Duration = Duration::from_secs(1);
+/// How long a look at the files of processes may take.
+const LOOK_MAX: Duration = Duration::from_secs(5);
 
 /// No family is followed further up.
 const GENERATIONS_MAX: usize = 4096;
@@ -171,16 +172,17 @@ pub struct Barred(Rc<State>);
 
 struct State {
     tables: Rc<Tables>,
+    connection: Connection,
     list: RefCell<List>,
     /// By thread, whether it is barred and has nothing more to be told.
     verdicts: RefCell<FxHashMap<u32, bool>>,
 }
 
 impl Barred {
-    pub fn from_tables(tables: Rc<Tables>) -> io::Result<Self> {
+    pub fn from_tables(tables: Rc<Tables>, connection: Connection) -> io::Result<Self> {
         let note = tables.note(Note::Barred);
         let list = if note.is_empty() { List::default() } else { serde_json::from_slice(&note)? };
-        let state = Rc::new(State { tables, list: list.into(), verdicts: RefCell::default() });
+        let state = Rc::new(State { tables, connection, list: list.into(), verdicts: RefCell::default() });
         spawn(State::keep_forgetting(Rc::downgrade(&state)));
         Ok(Self(state))
     }
@@ -265,9 +267,30 @@ impl Jobs for Barred {
     }
 
     fn files_in_reach(&self) -> LocalBoxFuture<'_, Option<Vec<u64>>> {
-        let barred = self.0.list.borrow().processes.clone();
-        let files = |id| [processes::open_to_store(id), processes::mapped_shared(id)].concat();
-        let look = spawn_blocking(move || barred.into_iter().flat_map(files).collect());
-        Box::pin(async { timeout(LOOK_MAX, look).await.ok()?.ok() })
+        let (barred, connection) = (self.0.list.borrow().processes.clone(), self.0.connection);
+        look(move || {
+            let files = barred.into_iter().flat_map(|id| processes::files_held(id, connection));
+            files.filter(|file| file.can_store).map(|file| file.ino).collect()
+        })
     }
+
+    fn holders(&self, files: Vec<(u64, Member)>) -> LocalBoxFuture<'_, Option<Vec<Member>>> {
+        let connection = self.0.connection;
+        look(move || {
+            let all = Process::all();
+            let is_orphan = |(_, opener): &&(u64, Member)| !all.iter().any(|it| it.group == opener.group);
+            let files = BTreeSet::from_iter(files.iter().filter(is_orphan).map(|(ino, _)| *ino));
+            let holds = |it: &&Process| {
+                !files.is_empty()
+                    && it.has_memory
+                    && it.id != std::process::id()
+                    && processes::files_held(it.id, connection).iter().any(|file| files.contains(&file.ino))
+            };
+            all.iter().filter(holds).map(|it| Member { thread: it.id, group: it.group }).collect()
+        })
+    }
+}
+
+fn look<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> LocalBoxFuture<'static, Option<T>> {
+    Box::pin(async { timeout(LOOK_MAX, spawn_blocking(work)).await.ok()?.ok() })
 }

@@ -17,7 +17,7 @@ use super::channel::{Channel, Message, Mounted};
 use super::jobs::Barred;
 use super::memory;
 use crate::Options;
-use crate::mountpoint::Mountpoint;
+use crate::mountpoint::{Mountpoint, hold_namespace};
 use crate::watchdog::Relief;
 
 /// It is set for a process whose standard input leads to its supervisor.
@@ -71,6 +71,7 @@ impl Link {
     /// Hears from the supervisor what this node is to do.
     pub async fn open(care: Care) -> io::Result<Self> {
         _ = rustix::thread::set_name(c"allmend-node");
+        hold_namespace();
         let channel = Channel::new(io::stdin().as_fd().try_clone_to_owned()?)?;
         let unheard = || io::Error::other(format!("{SUPERVISED} is set, but no supervisor speaks; unset it"));
         let Some((Message::Start { mounted, is_upgrade }, descriptors)) = channel.receive().await else {
@@ -102,6 +103,11 @@ impl Link {
                 options.fixed().join(" ")
             )));
         }
+        if self.mounted.as_ref().is_some_and(|it| pid_namespace().ok() != Some(it.pid_namespace)) {
+            return Err(io::Error::other(
+                "the running mount is of another PID namespace; run this in that one",
+            ));
+        }
         self.channel.send(&Message::Fit, &[]);
         match self.channel.receive().await {
             Some((Message::Go, _)) => Ok(()),
@@ -120,9 +126,10 @@ impl Link {
     }
 
     /// Has `adapter` keep the `tables`, or new ones, for the connection that began with `first_request`.
-    pub(crate) fn keep_tables(
+    pub(crate) async fn keep_tables(
         &self,
         adapter: &Adapter,
+        mountpoint: &Mountpoint,
         tables: Option<Rc<Tables>>,
         first_request: &[u8],
         options: &Options,
@@ -131,8 +138,10 @@ impl Link {
             tables.or_else(|| Tables::open(self.memory).map(Rc::new)).ok_or_else(memory::other_layout)?;
         let Care { confirm_within, confirms_names } = self.care;
         let kernel_resends = kernel_resends(first_request, options);
-        let jobs = Box::new(Barred::from_tables(tables.clone())?);
-        adapter.keep_tables(tables, jobs, Precautions { confirm_within, confirms_names, kernel_resends });
+        let jobs = Box::new(Barred::from_tables(tables.clone(), mountpoint.connection())?);
+        adapter
+            .keep_tables(tables, jobs, Precautions { confirm_within, confirms_names, kernel_resends })
+            .await;
         Ok(())
     }
 
@@ -150,6 +159,7 @@ impl Link {
             first_request: allmend_fuse::as_agreed(first_request, options.oldest_kernel)?,
             volume: adapter.fs().cluster().superblock().volume.0,
             root: zerocopy::transmute!(options.root.unwrap_or(adapter.fs().root())),
+            pid_namespace: pid_namespace()?,
             options: options.fixed(),
         };
         self.header.set(Field::Reader, std::process::id().into());
@@ -181,4 +191,8 @@ impl Link {
 pub(super) fn kernel_resends(first_request: &[u8], options: &Options) -> bool {
     let offer = first_request.get(size_of::<InHeader>()..).and_then(|it| InitIn::read_from_prefix(it).ok());
     !options.oldest_kernel && offer.is_some_and(|(offer, _)| offer.minor >= MINOR_RESENDING)
+}
+
+fn pid_namespace() -> io::Result<u64> {
+    Ok(rustix::fs::stat("/proc/self/ns/pid")?.st_ino)
 }

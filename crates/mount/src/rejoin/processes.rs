@@ -3,7 +3,10 @@
 
 use std::path::Path;
 
+use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
+
 use crate::callers::procfs::{field, numbers, read};
+use crate::mountpoint::Connection;
 
 /// The kernel's own threads are children of this one.
 const KTHREADD: u32 = 2;
@@ -52,24 +55,39 @@ pub fn has_ended(process: u32) -> bool {
         && numbers_in(format!("/proc/{process}/task")).all(|thread| state(thread) != Some('R'))
 }
 
-/// The numbers of the files, on any file system, that `process` has open for reading and writing.
-pub fn open_to_store(process: u32) -> Vec<u64> {
-    let number = |descriptor| {
-        let info = read(process, &format!("fdinfo/{descriptor}"))?;
-        let flags = i32::from_str_radix(field(&info, "flags:")?.trim(), 8).ok()?;
-        field(&info, "ino:").filter(|_| flags & libc::O_ACCMODE == libc::O_RDWR)?.trim().parse().ok()
-    };
-    numbers_in(format!("/proc/{process}/fdinfo")).filter_map(number).collect()
+/// A file of the mount that a process has open or mapped.
+pub struct Held {
+    pub ino: u64,
+    /// Whether that lets it dirty pages.
+    pub can_store: bool,
 }
 
-/// The same for those that it has mapped shared. This can wait for a call that the process has under way.
-pub fn mapped_shared(process: u32) -> Vec<u64> {
-    let number = |line: &str| {
-        let mut words = line.split_ascii_whitespace();
-        words.nth(1).filter(|rights| rights.ends_with('s'))?;
-        words.nth(2)?.parse().ok()
+/// What `process` has of the mount with this `connection`. It can wait for a call that the process has under way.
+pub fn files_held(process: u32, connection: Connection) -> Vec<Held> {
+    let open = |descriptor| {
+        let path = format!("/proc/{process}/fd/{descriptor}");
+        let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok();
+        let info = file
+            .filter(|it| Connection::of(it) == connection)
+            .and_then(|_| read(process, &format!("fdinfo/{descriptor}")))?;
+        let flags = i32::from_str_radix(field(&info, "flags:")?.trim(), 8).ok()?;
+        Some(Held {
+            ino: field(&info, "ino:")?.trim().parse().ok()?,
+            can_store: flags & libc::O_ACCMODE == libc::O_RDWR,
+        })
     };
-    String::from_utf8_lossy(&read(process, "maps").unwrap_or_default()).lines().filter_map(number).collect()
+    let device = format!("{:02x}:{:02x}", connection.major, connection.minor);
+    let mapped = |line: &str| {
+        let mut words = line.split_ascii_whitespace();
+        let can_store = words.nth(1)?.ends_with('s');
+        words.nth(1).filter(|word| *word == device)?;
+        Some(Held { ino: words.next()?.parse().ok()?, can_store })
+    };
+    let mut files = Vec::from_iter(numbers_in(format!("/proc/{process}/fd")).filter_map(open));
+    files.extend(
+        String::from_utf8_lossy(&read(process, "maps").unwrap_or_default()).lines().filter_map(mapped),
+    );
+    files
 }
 
 fn numbers_in(dir: impl AsRef<Path>) -> impl Iterator<Item = u32> {

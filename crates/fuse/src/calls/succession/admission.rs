@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::future::pending;
 use std::rc::Rc;
 
-use allmend_env::failpoint;
+use allmend_env::{failpoint, now};
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
@@ -70,7 +70,12 @@ impl Kind {
             Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2 => Self::Change,
             Flush | Fsync | Fsyncdir | Syncfs => Self::Sync,
             Release | Releasedir => Self::Release,
-            _ => Self::Look,
+            // Each is named, so that a new kind of change cannot pass for a look.
+            Lookup | Getattr | Statx | Readlink | Access | Statfs | Getxattr | Listxattr | Open | Opendir => {
+                Self::Look
+            }
+            Read | Readdir | Lseek | Poll | Getlk | Setlk | Setlkw => Self::Look,
+            Init | Destroy | Forget | BatchForget | Interrupt => Self::Look,
         }
     }
 }
@@ -225,9 +230,16 @@ impl Adapter {
         kind: Kind,
         request: &mut Request,
     ) -> Answer {
-        let succession = &admitted.succession;
+        let (succession, handle) = (&admitted.succession, handle_of(opcode, request));
         let is_risky = || match kind {
             Kind::Change => true,
+            // It may end the evidence that a lock or a page has outlasted the lease.
+            Kind::Look | Kind::Sync | Kind::Release
+                if now() >= self.fs.cluster().lease_end()
+                    && self.has_locks_or_pages(succession, request.inode(), handle) =>
+            {
+                true
+            }
             Kind::Look => self.file_of(request.inode()).is_some_and(|it| self.fs.unconfirmed(it).is_some()),
             _ => false,
         };
@@ -265,6 +277,7 @@ impl Adapter {
         let inode = self.inode(request.inode()).ok();
         let found = match &answer {
             Ok(Reply::Entry(entry) | Reply::Created(entry, _)) => self.inode(entry.inode()).ok(),
+            _ if opcode == Opcode::Copy => handle.and_then(|it| self.inode(succession.inode_of(it)?).ok()),
             _ => None,
         };
         let shown = found.as_ref().or(inode.as_ref());
@@ -282,6 +295,11 @@ impl Adapter {
             answer.iter_mut().for_each(Reply::grant_nothing);
         }
         answer
+    }
+
+    /// Notes that the request with this number has been failed, though its call runs on.
+    pub(in crate::calls) fn abandon_on_record(&self, unique: u64) {
+        self.succession.get().inspect(|it| it.tables.write_note(Note::Request(unique & !RESENT), &[]));
     }
 
     /// Makes a change of a name or an attribute durable before it returns, if the mount takes that precaution.

@@ -105,6 +105,10 @@ impl Succession {
         self.descriptors.borrow().get(&handle).is_some_and(|it| it.is_barred())
     }
 
+    pub(super) fn inode_of(&self, handle: u64) -> Option<NodeId> {
+        self.descriptors.borrow().get(&handle).map(|it| it.inode())
+    }
+
     pub(super) fn openers_of(&self, inode: &Inode) -> Vec<Member> {
         self.descriptors.borrow().values().filter(|it| it.inode() == inode.id).map(|it| it.opener()).collect()
     }
@@ -120,6 +124,18 @@ impl Succession {
 }
 
 impl Adapter {
+    /// Whether the descriptor `handle` of `inode` would cost its job something if the node were fenced.
+    pub(super) fn has_locks_or_pages(
+        &self,
+        succession: &Succession,
+        inode: NodeId,
+        handle: Option<u64>,
+    ) -> bool {
+        let has_pages = || self.inode(inode).is_ok_and(|it| it.record.is_some_and(|it| it.may_have_pages()));
+        let descriptor = handle.and_then(|handle| succession.descriptors.borrow().get(&handle).copied());
+        descriptor.is_some_and(|it| it.has(HAS_LOCKS) || has_pages())
+    }
+
     /// Notes what `answer` does to a descriptor of `inode`. `through` is the one that the request has come through.
     pub(super) fn record_descriptor(
         &self,
@@ -137,6 +153,10 @@ impl Adapter {
             }
             (_, Ok(Reply::Created(_, opened)), _) => opened.handle,
             (Opcode::Release | Opcode::Releasedir, _, Some(handle)) => {
+                let opener = succession.descriptors.borrow().get(&handle).map(|it| it.opener());
+                if let Some((inode, opener)) = inode.zip(opener) {
+                    self.record_stores_seen(inode, opener);
+                }
                 return succession.remove_descriptor(handle);
             }
             (Opcode::Setlk | Opcode::Setlkw | Opcode::Flush | Opcode::Fsync, _, Some(handle)) => {

@@ -68,6 +68,10 @@ pub trait Jobs {
     /// The same for a `thread` that is about to be refused if it is, and `is_closing` a file.
     fn refuses(&self, thread: u32, is_closing: bool) -> bool;
 
+    /// Of these files, by their numbers, takes those whose opener's job has ended, and finds who has them open or mapped
+    /// now, as a daemon may. `None` if that cannot be told.
+    fn holders(&self, files: Vec<(u64, Member)>) -> LocalBoxFuture<'_, Option<Vec<Member>>>;
+
     /// The numbers of the files that barred processes have open for reading and writing, or mapped shared. `None` if
     /// they cannot be told.
     fn files_in_reach(&self) -> LocalBoxFuture<'_, Option<Vec<u64>>>;
@@ -124,7 +128,7 @@ impl Succession {
 
 impl Adapter {
     /// Keeps `tables` from now on. It must come before the first request, and programs wait until [`Adapter::take_over`].
-    pub fn keep_tables(&self, tables: Rc<Tables>, jobs: Box<dyn Jobs>, precautions: Precautions) {
+    pub async fn keep_tables(&self, tables: Rc<Tables>, jobs: Box<dyn Jobs>, precautions: Precautions) {
         let succession = Rc::new(Succession {
             tables,
             jobs,
@@ -137,7 +141,7 @@ impl Adapter {
             has_barred_descriptors: Cell::default(),
             half_made: RefCell::default(),
         });
-        self.restore_tables(&succession);
+        self.restore_tables(&succession).await;
         spawn(succession.clone().keep_confirming(self.fs.clone()));
         assert!(self.succession.set(succession).is_ok(), "there is one set of tables");
     }

@@ -27,6 +27,8 @@ use crate::tables::Record;
 /// How lately the disk must have answered. Jobs that change something within this time after a cut are lost.
 const HEARD_WITHIN: Duration = Duration::from_millis(4);
 
+const RETRY: Duration = Duration::from_secs(1);
+
 /// What is lost along with a change.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub(super) enum Stake {
@@ -197,6 +199,23 @@ impl Succession {
 }
 
 impl Adapter {
+    /// Enters one who has closed `inode`, for as long as a neighbour's stores that he may have loaded are not durable.
+    pub(super) fn record_stores_seen(&self, inode: &Inode, opener: Member) {
+        if !inode.file.is_mapped() || inode.filled.is_empty() {
+            return;
+        }
+        let (this, file) = (self.this.upgrade().expect("it is in use"), inode.file.clone());
+        let record = self.succession().tables.risks.add(&Stake::Job(opener).to_words());
+        spawn(async move {
+            while this.collect_stores_of(&file, 0).await.is_err()
+                || this.fs.confirm_writes(file.id).await.is_err()
+            {
+                sleep(RETRY).await;
+            }
+            this.succession().tables.risks.remove(record);
+        });
+    }
+
     /// Enters whoever comes to depend on something unconfirmed by a reply about these `inodes`. Returns whether anyone does.
     pub(super) fn record_risks(
         &self,

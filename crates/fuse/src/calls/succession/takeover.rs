@@ -42,6 +42,9 @@ const STALE: &str = "may have loaded old bytes from a mapping";
 struct Verdict {
     /// Each with the reason.
     losers: BTreeMap<Member, &'static str>,
+    /// The descriptors whose holders have lost something, if those have yet to be looked for.
+    held: Vec<Descriptor>,
+    /// Those that are to be barred.
     descriptors: Vec<Descriptor>,
     disowned: BTreeSet<u64>,
 }
@@ -51,15 +54,16 @@ impl Verdict {
         if let Some(lockers) = descriptor.lockers() {
             self.losers.extend(lockers.map(|it| (it, "has lost an advisory lock")));
             self.descriptors.push(descriptor);
+            self.held.push(descriptor);
         }
     }
 }
 
 impl Adapter {
     /// Reads what the kernel has, so that requests can find it.
-    pub(super) fn restore_tables(&self, succession: &Succession) {
+    pub(super) async fn restore_tables(&self, succession: &Succession) {
         let tables = &succession.tables;
-        self.cache.restore(tables);
+        self.cache.restore(tables).await;
         self.handles.go_on_after(tables.header.get(Field::LastHandle));
         let descriptors = tables.handles.records().map(Descriptor).map(|it| (it.handle(), it));
         succession.descriptors.replace(descriptors.collect());
@@ -181,6 +185,7 @@ impl Adapter {
                 Err(_) => (had_pages && !went_in_time).then_some(STALE),
             };
             verdict.disowned.insert(id.0);
+            verdict.held.extend(open[&id].iter().filter(|_| loss.is_some()));
             verdict.losers.extend(open[&id].iter().filter_map(|it| Some((it.opener(), loss?))));
         }
         Ok(())
@@ -225,6 +230,16 @@ impl Adapter {
         loop {
             let disowned = verdict.disowned.clone();
             disowned.iter().flat_map(|id| &open[&NodeId(*id)]).for_each(|it| verdict.lose_locks(*it));
+            let file = |it: Descriptor| Some((self.file_of(it.inode())?.block().0, it.opener()));
+            if let held = Vec::from_iter(verdict.held.drain(..).filter_map(file))
+                && !held.is_empty()
+            {
+                let holders =
+                    jobs.holders(held).await.ok_or("the holders of lost locks or pages cannot be found")?;
+                for holder in holders {
+                    verdict.losers.entry(holder).or_insert("has a file whose locks or pages are lost");
+                }
+            }
             let news = Vec::from_iter(verdict.losers.keys().filter(|it| !barred.contains(*it)).copied());
             if !news.is_empty() {
                 for loser @ Member { thread, group } in &news {
@@ -280,6 +295,10 @@ impl Adapter {
             return;
         }
         let Ok(attr) = self.fs.getattr(inode.file.id).await else { return };
+        if inode.writers.get() > 0 && attr.permissions & 0o111 != 0 {
+            // Whoever takes this lock to run the program then learns that it has a writer here.
+            _ = self.fs.getattr_locked(inode.file.id, true).await;
+        }
         self.cache.raise_unless_current(&inode.file, attr.size).await;
         self.cache.lower_for_appends(inode, attr.size).await;
         self.cache.bring_owner(&inode.file, &attr, |other| other.id == inode.id).await;
