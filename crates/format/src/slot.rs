@@ -233,6 +233,8 @@ pub struct Terms {
     pub watchdog: Option<WatchdogContact>,
     /// For how long it may be silent before it is fenced, if a successor will take its place. Zero leaves that to its guardian.
     pub patience_ms: u16,
+    /// The most by which its heartbeats have lately been late. Many high values are a sign of overload.
+    pub late_ms: u16,
 }
 
 /// How to hear from the process that drops a silent node's pages.
@@ -376,6 +378,7 @@ mod tests {
                 lease_ms: u16::MAX,
                 drop_ms: u16::MAX,
                 patience_ms: u16::MAX,
+                late_ms: u16::MAX,
                 watchdog: Some(WatchdogContact {
                     address: "[fe80::1]:65535".parse().unwrap(),
                     token: [9; _],

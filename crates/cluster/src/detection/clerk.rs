@@ -16,6 +16,7 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 
 use crate::cluster::Node;
+use crate::detection::watch::ATTEMPTS;
 use crate::liveness::registrant::Registrant;
 use crate::view::petition::Petition;
 use crate::{Channel, Result};
@@ -29,10 +30,13 @@ const RACERS_MAX: usize = 96;
 const PAUSE_PER_MEMBER: Duration = Duration::from_micros(40);
 
 impl Registrant {
-    /// In a large cluster, tries to get these changes into the view without a race. The caller then makes what is missing.
-    pub async fn petition(&self, petitions: &[Petition]) -> Result<()> {
+    /// In a large cluster, tries to get these changes into the view without a race. If it fails, that is left to the caller.
+    pub async fn petition(&self, petitions: &[Petition]) -> Result<bool> {
         let is_granted = |roster: &Roster| petitions.iter().all(|petition| petition.is_granted(roster));
-        if self.clerk().is_some() && self.views.installed_at().elapsed() >= self.timing.beat * 2 {
+        if self.clerk().is_none() {
+            return Ok(false);
+        }
+        if self.views.installed_at().elapsed() >= self.timing.beat * 2 {
             let grant = |roster: &mut Roster| petitions.iter().for_each(|petition| petition.apply(roster));
             if self.views.try_edit(1, grant).await?.is_none() {
                 self.views.refresh().await?;
@@ -50,11 +54,11 @@ impl Registrant {
             let is_settled = |roster: &Roster| is_granted(roster) || !roster.trusts(clerk);
             let _ = timeout(patience, self.views.wait_for(is_settled)).await;
         }
-        Ok(())
+        Ok(is_granted(&self.views.roster()))
     }
 
     /// Whom to petition, if the cluster is large and this node is a member.
-    pub fn clerk(&self) -> Option<NodeId> {
+    fn clerk(&self) -> Option<NodeId> {
         let roster = self.views.roster();
         let is_large = roster.members().nth(RACERS_MAX).is_some();
         let is_known = self.to_clerk.get().is_some() && self.features.get().is_active(Feature::EarlyFences);
@@ -90,7 +94,7 @@ pub(crate) async fn serve_as_clerk(node: Rc<Node>) {
                 }
             }
         };
-        if let Ok(true) = me.views.edit(grant).await {
+        if let Ok(Some(true)) = me.views.try_edit(ATTEMPTS, grant).await {
             tracing::debug!("wrote view {} for {} petitions", me.views.number(), petitions.len());
             reached("the clerk wrote a view for others");
             sleep(PAUSE_PER_MEMBER * me.views.view().members.len() as u32).await;

@@ -33,6 +33,7 @@ pub(crate) const LONGEST: Terms = Terms {
     drop_ms: whole_ms(Timing::DROP_TIME_MAX),
     watchdog: None,
     patience_ms: 0,
+    late_ms: 0,
 };
 
 /// What a node that will rejoin asks for, in place of the usual.
@@ -92,7 +93,10 @@ impl OwnTerms {
             time => whole_ms(Timing::DROP_TIME_MAX.min(time + DROP_TIME_AHEAD)),
         };
         self.stated_drop_ms.update(|stated| stated.min(drop_ms));
-        (Terms { lease_ms, drop_ms, watchdog: self.watchdog.get(), patience_ms }, self.lease_until.get())
+        (
+            Terms { lease_ms, drop_ms, watchdog: self.watchdog.get(), patience_ms, late_ms: 0 },
+            self.lease_until.get(),
+        )
     }
 
     /// A long lease delays the recovery of this node, so it is only for a disk that stays slow. Stalls with quick
@@ -162,6 +166,11 @@ pub(crate) fn patience_of(terms: Terms) -> Option<Duration> {
     (terms.patience_ms != 0).then(|| from_ms(terms.patience_ms))
 }
 
+/// How late they say that their writer's heartbeats have been.
+pub(crate) fn lateness_of(terms: Terms) -> Duration {
+    from_ms(terms.late_ms)
+}
+
 /// The time that they state for dropping pages.
 pub(crate) fn drop_time_of(terms: Terms) -> Duration {
     from_ms(terms.drop_ms)
@@ -173,7 +182,7 @@ pub(crate) fn with_margin(length: Duration) -> Duration {
     length + Timing::LEASE_MARGIN + length.saturating_sub(Timing::LEASE) / 25
 }
 
-const fn whole_ms(time: Duration) -> u16 {
+pub(crate) const fn whole_ms(time: Duration) -> u16 {
     let ms = time.as_nanos().div_ceil(1_000_000);
     assert!(ms <= u16::MAX as u128, "all terms are bounded");
     ms as u16
