@@ -1,6 +1,6 @@
 /*
- * The timers of an early fence. This is a design that no code implements yet; the argument is in
- * journal/decisions/rejoining.md.
+ * The timers of an early fence. The code is liveness/terms.rs and detection/verdict.rs in crates/cluster, and the argument
+ * is in journal/decisions/early-fences.md.
  *
  * Time goes in ticks of one heartbeat. A node that can rejoin states a short lease and a short patience, but only once
  * it has heard that every member reads such statements. The node may

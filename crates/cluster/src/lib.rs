@@ -7,7 +7,7 @@
 //! Each folder imports only from those before it: `sectors`, `view`, `liveness`, `peers`, `detection`, `recovery`,
 //! `membership`, `admin`.
 //!
-//! Start with `recovery`, then `fence` and `lease`, which it rests on, and `watch`, which decides
+//! Start with `recovery`, then `fence` and `lease`, which it rests on, and `watch` and `verdict`, which decide
 //! when it runs. `docs/recovery.md` argues why it is right.
 
 mod admin;

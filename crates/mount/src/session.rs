@@ -73,6 +73,8 @@ impl Session {
         options: &Options,
         link: Option<Rc<Link>>,
     ) -> io::Result<Self> {
+        // When a whole farm mounts on few machines, a call into the kernel can take seconds.
+        let _patience = fs.cluster().ask_for_patience().await;
         let procfs = Procfs::open(path)?;
         threads::reserve()?;
         let kind = spawn_blocking(probe).await??;
@@ -140,6 +142,7 @@ impl Session {
     ///
     /// If this fails or is cancelled, the mount waits for another successor, and this process must [exit](Link::exit).
     pub async fn take_over(fs: Rc<Fs>, heir: Heir, options: &Options, link: Rc<Link>) -> io::Result<Self> {
+        let _patience = fs.cluster().ask_for_patience().await;
         spawn_blocking(probe).await??;
         let held = heir.held_requests();
         let Heir { device, mountpoint, gate, features, first_request, root, tables, .. } = heir;

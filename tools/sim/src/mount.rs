@@ -155,7 +155,11 @@ impl Mount {
     async fn mount(&self, farm: &Farm) -> Result<Rc<Fs>, VolumeError> {
         let config = allmend_fs::Config {
             is_successor: false,
-            cluster: allmend_cluster::Config { name: self.host.name(), ..Default::default() },
+            cluster: allmend_cluster::Config {
+                name: self.host.name(),
+                rejoins: farm.scenario.rejoins,
+                ..Default::default()
+            },
             journal: farm.scenario.journal.clone(),
             cache_bytes: farm.scenario.cache_bytes,
             // Few files here reach a megabyte, so most seeds scale streams down along with their caches.

@@ -55,6 +55,8 @@ pub struct Scenario {
     pub journal: allmend_journal::Config,
     pub cache_bytes: usize,
     pub unmapping: Unmapping,
+    /// The nodes say that they will rejoin, and so have short leases and are fenced early.
+    pub rejoins: bool,
 
     /// How many directories all plots share. With one, every name operation contends for it.
     pub commons: usize,
@@ -143,6 +145,7 @@ impl Scenario {
             has_scrubs: false,
             journal: draw_journal(),
             // A run lasts a few seconds. But zeros in all free space would hide a file that shows old bytes.
+            rejoins: seed % 5 == 3,
             unmapping: Unmapping { period: Duration::from_millis(150), bytes_per_second: (seed % 2) << 33 },
             cache_bytes: pick(&[0, 0, 200 << 10, 512 << 20, 512 << 20]),
             commons: if is_hot { pick(&[1, 1, 2]) } else { pick(&[1, 2, 3]) },

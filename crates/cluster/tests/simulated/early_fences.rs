@@ -207,3 +207,22 @@ fn a_rack_of_a_large_farm_costs_few_views_even_if_the_clerk_is_in_it() {
     });
     assert!(reached.contains_key("the clerk wrote a view for others"));
 }
+
+#[test]
+fn a_node_that_is_about_to_block_or_is_leaving_gets_the_usual_patience() {
+    simulate(8, async || {
+        let farm = start(4, 1).await;
+        let (blocker, leaver) = (farm.node(1), farm.node(2));
+        let hold = farm.host(1).spawn(async move { blocker.ask_for_patience().await }).await;
+        farm.host(2).spawn(async move { leaver.begin_leaving().await }).await;
+        sleep(ms(110)).await;
+        [1, 2].into_iter().for_each(|index| farm.host(index).pause());
+        sleep(ms(2500)).await;
+        [1, 2].into_iter().for_each(|index| farm.host(index).resume());
+        drop(hold);
+        sleep(ms(15_000)).await;
+        assert_eq!(farm.members().len(), 4);
+        farm.host(1).pause();
+        assert!(time_until_gone(&farm, &[1]).await < ms(500));
+    });
+}
