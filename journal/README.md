@@ -14,7 +14,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [pages-of-a-dead-node](decisions/pages-of-a-dead-node.md): only changes to the files that it had mapped wait until their pages are gone.
 - [read-gate](decisions/read-gate.md): fanotify holds up the reads that a silent node's kernel would answer by itself.
 - [slot-protocol](decisions/slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
-- [rejoining](decisions/rejoining.md): the rules for a mount that outlives its node, from a model.
+- [rejoining](decisions/rejoining.md): a mount that outlives its node: the model's rules, what a job is, and what keeps jobs from failing.
 - [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.
 - [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [choosing-paths](decisions/choosing-paths.md): two paths in use, and spares that stay logged in.

@@ -1,5 +1,5 @@
 /*
- * A mount that outlives its node. This is a design that no code implements yet; the argument is in
+ * A mount that outlives its node. The code is in crates/fuse/src/calls/succession, and the argument in
  * journal/decisions/rejoining.md.
  *
  * One kernel has two jobs on one file. Its node may be fenced, crash or be upgraded between any two steps, and a new
