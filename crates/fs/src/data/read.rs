@@ -52,11 +52,13 @@ impl Fs {
         to_modify: bool,
         prepare: impl AsyncFn(u64),
     ) -> Result<(Bytes, u64)> {
+        // The kernel keeps these bytes too. But it drops them at every `mmap` (`fuse_file_mmap`), and reads only 128 KiB ahead.
+        let stream = Some(&*handle.stream).filter(|_| !to_modify);
         let read = async |locked: &Shared| {
             prepare(locked.size()).await;
             self.expect_unfenced()?;
             self.expect_not_void(locked.id)?;
-            Ok((joined(self.read_locked(locked, offset, length, None).await?), locked.size()))
+            Ok((joined(self.read_locked(locked, offset, length, stream).await?), locked.size()))
         };
         if !to_modify {
             return restart_if_void(async || read(&self.shared(handle.file()).await?).await).await;
@@ -76,7 +78,7 @@ impl Fs {
         }
     }
 
-    /// Only a read that is part of a `stream` fills the cache. The kernel keeps the others, and reads ahead for them.
+    /// Only a read that is part of a `stream` fills the cache.
     pub(super) async fn read_locked(
         &self,
         locked: &Shared,

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use allmend_env::Instant;
 use allmend_env::critical_path::{Step, Waiting};
@@ -20,8 +20,8 @@ use tokio::sync::Notify;
 use super::overlay;
 
 /// What one file has cached.
-#[derive(Default)]
 pub(crate) struct Contents {
+    pub(super) id: u64,
     state: Mutex<State>,
     /// Signalled when a read of the disk ends.
     pub(super) arrival: Notify,
@@ -62,6 +62,10 @@ pub(super) struct Usage {
 const CREDIT_MAX: u8 = 3;
 
 impl Contents {
+    pub(super) fn new(id: u64) -> Arc<Self> {
+        Arc::new(Self { id, state: Mutex::default(), arrival: Notify::new() })
+    }
+
     pub fn lock(&self) -> MutexGuard<'_, State> {
         self.state.lock().expect("a panic stops the node")
     }

@@ -2,7 +2,8 @@
 //!
 //! A run enters a queue of newcomers. If it has been read again by the time that it reaches the front, it joins the
 //! regulars, which go round for as long as they are read. So a stream of any length displaces only other newcomers, and a
-//! hit moves nothing, which lets any thread make one. This is S3-FIFO without its ghosts.
+//! hit moves nothing, which lets any thread make one. A small run that is fetched again soon after it has left joins the regulars
+//! at once. This is S3-FIFO.
 
 use std::cell::{Cell, RefCell};
 use std::ops::{Deref, Range};
@@ -11,7 +12,7 @@ use std::sync::Arc;
 
 use allmend_format::BLOCK_BYTES;
 use bytes::Bytes;
-use hashlink::LinkedHashMap;
+use hashlink::{LinkedHashMap, LinkedHashSet};
 use rustc_hash::FxBuildHasher;
 use tokio::sync::Notify;
 
@@ -30,6 +31,12 @@ const TRUST_MAX: u32 = 256;
 /// Then one miss in this many still guesses, to find out when it pays again.
 const PROBE_EVERY: u64 = 16;
 
+/// A larger run is a piece of a stream, and is not remembered once it has left.
+const GHOST_BYTES_MAX: u64 = 256 << 10;
+
+/// How many runs one eviction may spare. If all had been read again, it would otherwise hold up the node for tens of milliseconds.
+const SPARED_MAX: u32 = 1024;
+
 /// The runs that have arrived, by id, oldest first, each with its file and its offset.
 #[derive(Default)]
 struct Queue {
@@ -43,9 +50,13 @@ pub(crate) struct ByteCache {
     pub total_bytes: u64,
     newcomers: RefCell<Queue>,
     regulars: RefCell<Queue>,
+    /// The newcomers that have left lately, by their contents' id and their offset, oldest first.
+    ghosts: RefCell<LinkedHashSet<(u64, u64), FxBuildHasher>>,
     /// What is on its way from the disk, wanted still or not.
     pub awaited_bytes: Cell<u64>,
     last_id: Cell<u64>,
+    /// How many [`Contents`] have been made.
+    files: Cell<u64>,
     /// Rises with each guess that was read more than once, and falls with each other.
     trust: Cell<u32>,
     /// The most that the machine can spare.
@@ -92,8 +103,10 @@ impl ByteCache {
             total_bytes: total_bytes as u64,
             newcomers: RefCell::default(),
             regulars: RefCell::default(),
+            ghosts: RefCell::default(),
             awaited_bytes: Cell::new(0),
             last_id: Cell::new(0),
+            files: Cell::new(0),
             trust: Cell::new(TRUST_MAX),
             spare_bytes: Cell::new(total_bytes as u64),
             moved_bytes: Cell::new(0),
@@ -135,6 +148,7 @@ impl ByteCache {
     }
 
     fn shrink_to(&self, room: u64) {
+        let mut spared = 0;
         while self.bytes() > room {
             // Read-ahead waits among the newcomers, so they get more than the usual tenth.
             let is_new = self.newcomers.borrow().bytes > room / 4 || self.regulars.borrow().bytes == 0;
@@ -148,12 +162,26 @@ impl ByteCache {
                 let was_right = run.usage.reads > 1;
                 self.trust.update(|it| if was_right { TRUST_MAX.min(it + 2) } else { it.saturating_sub(1) });
             }
-            if run.usage.credit == 0 {
+            if run.usage.credit == 0 || spared == SPARED_MAX {
+                if is_new && run.end - start <= GHOST_BYTES_MAX {
+                    self.remember(contents.id, start);
+                }
                 self.remove(&mut state, start);
             } else {
-                run.usage.credit -= 1;
+                (run.usage.credit, spared) = (run.usage.credit - 1, spared + 1);
                 queue.borrow_mut().remove(start, run);
                 self.regulars.borrow_mut().push(contents.clone(), start, run);
+            }
+        }
+    }
+
+    fn remember(&self, contents: u64, start: u64) {
+        let mut ghosts = self.ghosts.borrow_mut();
+        ghosts.insert((contents, start));
+        // Two may go for the one that comes, so that their number follows that of the runs down too.
+        for _ in 0..2 {
+            if ghosts.len() > self.newcomers.borrow().runs.len() + self.regulars.borrow().runs.len() {
+                ghosts.pop_front();
             }
         }
     }
@@ -177,7 +205,9 @@ impl Awaited {
         let mut state = self.contents.lock();
         if let Some(run) = state.runs.get_mut(&self.bytes.start).filter(|run| run.id == self.id) {
             run.bytes = Some(bytes);
-            self.cache.newcomers.borrow_mut().push(self.contents.clone(), self.bytes.start, run);
+            let is_back = self.cache.ghosts.borrow_mut().remove(&(self.contents.id, self.bytes.start));
+            let queue = if is_back { &self.cache.regulars } else { &self.cache.newcomers };
+            queue.borrow_mut().push(self.contents.clone(), self.bytes.start, run);
         }
     }
 }
@@ -230,7 +260,11 @@ impl Inode {
 impl InodeCache {
     /// The cached bytes of `inode`, which may be none yet.
     pub(crate) fn contents_of(&self, inode: &Inode) -> Arc<Contents> {
-        let new = || Cached { contents: Arc::default(), cache: self.byte_cache.clone() };
+        let cache = &self.byte_cache;
+        let new = || {
+            cache.files.update(|count| count + 1);
+            Cached { contents: Contents::new(cache.files.get()), cache: cache.clone() }
+        };
         inode.contents.borrow_mut().get_or_insert_with(new).contents.clone()
     }
 

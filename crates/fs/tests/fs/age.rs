@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use allmend_env as env;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, SealKey};
-use allmend_fs::{Allocate, FileId, Fs};
+use allmend_fs::{Allocate, FileId, Fs, Plan, WriteAt};
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -85,6 +85,27 @@ fn age(volume_bytes: u64, slots: u16, turns: u64) -> Vec<u64> {
 fn large_files_lie_in_few_extents_on_an_old_full_volume() {
     let counts = age(8 << 30, 6, 3);
     assert!(counts[counts.len() * 9 / 10] <= 64, "{counts:?}");
+}
+
+#[test]
+fn streams_side_by_side_do_not_take_turns_at_the_same_free_space() {
+    const BYTES: u64 = 16 * MIB;
+    on_planned_volume(1, Plan { slots: Some(2), journal_bytes: Some(256 * MIB) }, 64 << 30, async |rig| {
+        let node = rig.mount().await;
+        let write = async |fs: &Fs, name: u64| {
+            let file = create(fs, fs.root(), &name.to_string()).await.unwrap();
+            for piece in noise(name, BYTES).chunks(300_000) {
+                fs.write(&file, WriteAt::End, piece).await.unwrap();
+                env::sleep(Duration::from_micros(100)).await;
+            }
+            fs.flush(&file).await.map(|()| file.file()).unwrap()
+        };
+        let files = node.run(async move |fs| join_all((0..3).map(|name| write(fs, name))).await).await;
+        rig.unmount(&node).await;
+        let key = allmend_fs::read_superblock(&connect(&rig.disk).await).await.unwrap().seal_key;
+        let counts = Vec::from_iter(files.iter().map(|file| extents(rig, key, file.block()) as u64));
+        assert!(counts.iter().all(|count| *count <= BYTES / STEP_BYTES + 1), "{counts:?}");
+    });
 }
 
 #[test]

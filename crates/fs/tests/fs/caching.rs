@@ -75,6 +75,29 @@ fn ten_times_the_cache_stays_within_it_and_leaves_what_is_read_again() {
 }
 
 #[test]
+fn what_a_stream_has_displaced_once_stays_when_it_is_read_again() {
+    const CACHE: u64 = 128 * MIB;
+    on_volume(512 * MIB, async |rig| {
+        let node = rig.mount_with(Config { cache_bytes: CACHE as usize, ..Config::default() }).await;
+        let (asset, long) = (make(&node, 1, 20 * KIB).await, make(&node, 2, CACHE + 16 * MIB).await);
+        let read = node.run(async move |fs| {
+            let mut waits = Vec::new();
+            for _ in 0..3 {
+                let start = now();
+                assert!(contents(fs, asset).await == noise(1, 20 * KIB));
+                waits.push(start.elapsed() > Duration::ZERO);
+                let (long, attr) = fs.open(long).await.unwrap();
+                for offset in (0..attr.size).step_by(MIB as usize) {
+                    fs.read_pieces(&long, offset, MIB as usize).await.unwrap();
+                }
+            }
+            assert_eq!(waits, [true, true, false]);
+        });
+        read.await;
+    });
+}
+
+#[test]
 fn bytes_make_room_for_inodes() {
     const CACHE: u64 = 8 * MIB;
     on_volume(256 * MIB, async |rig| {
