@@ -133,7 +133,8 @@ impl Fs {
             if change.only_from_size.is_some_and(|size| size != self.attr(&locked).size) {
                 return Err(Error::Displaced);
             }
-            let change = change.as_allowed(&locked.permissions(self).await?, caller)?;
+            let old = locked.permissions(self).await?;
+            let change = change.as_allowed(&old, caller)?;
             if change.size.is_some() && !change.is_through_handle && locked.is_program() {
                 Box::pin(self.expect_not_running(&locked)).await?;
             }
@@ -161,6 +162,7 @@ impl Fs {
                 let mut edit = Edit::new(self, &locked, space);
                 edit.set_attributes(change).await?;
                 self.commit([edit]).await?;
+                self.settle_permissions(&locked, &old).await?;
             }
             if has_new_user && !file.is_directory() {
                 self.spread_new_owner(&to_tell_of_owner, file);

@@ -127,7 +127,9 @@ impl Fs {
         };
         let inode = self.inodes.borrow().get(&file).cloned();
         let is_mapped = self.kernel_cache().is_some_and(|kernel| kernel.is_mapped(file));
-        if is_mapped || self.ledger.borrow().lists(file) {
+        if inode.as_ref().is_some_and(|inode| !self.journal.is_durable(inode.permissions_changed.get())) {
+            WhenIdle::Unsettled
+        } else if is_mapped || self.ledger.borrow().lists(file) {
             WhenIdle::InUse
         } else if self.journal.holds(file.into()) || inode.is_some_and(|inode| inode.has_unwritten()) {
             // After the next checkpoint it costs no write.

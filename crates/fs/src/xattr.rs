@@ -198,7 +198,8 @@ impl Fs {
             change(&mut edit, &old).await?;
             Box::pin(self.have_writers_register(&locked, edit.fields().mode.get())).await?;
             edit.fields().changed = now();
-            self.commit([edit]).await.map(drop)
+            self.commit([edit]).await?;
+            self.settle_permissions(&locked, &old).await
         })
         .await
     }

@@ -80,6 +80,12 @@ impl Images {
         }
     }
 
+    /// The images of one owner's blocks so far.
+    pub fn of(&self, owner: Owner) -> impl Iterator<Item = &Block> {
+        let owned = self.by_owner.range((owner, BlockAddr(0))..=(owner, BlockAddr(u64::MAX)));
+        owned.map(|(_, addr)| &self.chains[addr].image)
+    }
+
     fn insert(&mut self, addr: BlockAddr, chain: Chain) {
         self.remove(addr);
         self.by_owner.insert((chain.owner, addr));

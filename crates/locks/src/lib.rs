@@ -94,6 +94,8 @@ pub enum WhenIdle {
     GiveBack,
     /// Ask again in a moment.
     NotYet,
+    /// The same, and if it is held by birth, let it stay so.
+    Unsettled,
     /// Count it as having just been used.
     InUse,
     /// Leave it exclusive, and do not ask again.

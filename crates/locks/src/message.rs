@@ -176,6 +176,8 @@ pub(crate) enum Call {
     Present,
     /// Which epoch's copy have you in use?
     InUse(Partition),
+    /// Which member, if any, has been granted this key exclusively? To hold it by birth does not count.
+    Writer(Key),
 }
 
 /// The answer to a [`Call`].
@@ -239,7 +241,7 @@ impl Call {
             Self::IsVoid(_) => "is_void",
             Self::Census(..) => "census",
             Self::Present => "roll_call",
-            Self::InUse(_) => "pins",
+            Self::InUse(_) | Self::Writer(_) => "pins",
             Self::Pins(_) | Self::HasPin(_) | Self::IsInUse(_) | Self::LingeringPins(_) => "pins",
         }
     }

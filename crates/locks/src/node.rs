@@ -16,6 +16,7 @@ use crate::cache::Job;
 use crate::census::{self, Census};
 use crate::message::{self, Call, Epoch, Reply};
 use crate::placement::{Keepers, Partition, Placement};
+use crate::post::Post;
 use crate::roll_call::{self, RollCall};
 use crate::state::State;
 use crate::{Config, Holder, Wait, takeover, upkeep};
@@ -52,7 +53,7 @@ pub(crate) struct Node {
     progress: Notify,
     /// Rung while this node may be waiting for keepers.
     pub waits: Bell,
-    /// Rung after views and detours.
+    /// Rung after views, detours and verdicts.
     rerouted: Notify,
 }
 
@@ -184,7 +185,12 @@ impl Node {
 
     /// Waits for a view or a detour that is later for `partition` than `epoch`.
     pub(crate) async fn route_after(&self, partition: Partition, epoch: Epoch) {
-        while self.with_newest_view(|state| state.post.epoch(partition)) <= epoch {
+        self.until_rerouted(|post| post.epoch(partition) > epoch).await;
+    }
+
+    /// Waits for something that only a view, a detour or a verdict of the roll call can bring about.
+    pub(crate) async fn until_rerouted(&self, condition: impl Fn(&Post) -> bool) {
+        while !self.with_newest_view(|state| condition(&state.post)) {
             self.rerouted.notified().await;
         }
     }

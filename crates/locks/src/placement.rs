@@ -69,6 +69,8 @@ type Candidates = SmallVec<[NodeId; CANDIDATES_MAX]>;
 pub(crate) struct Placement {
     pub view_number: u64,
     standings: FxHashMap<NodeId, Standing>,
+    /// Whether any member is suspected or dead.
+    pub has_silent: bool,
     /// See [`View::lingering`].
     pub lingering: Vec<NodeId>,
     candidates: Vec<Candidates>,
@@ -80,6 +82,7 @@ impl Placement {
         Self {
             view_number: 0,
             standings: FxHashMap::default(),
+            has_silent: false,
             lingering: Vec::new(),
             candidates: vec![Candidates::new(); partitions.into()],
         }
@@ -105,6 +108,7 @@ impl Placement {
             view_number: view.number,
             candidates: candidates.collect(),
             standings,
+            has_silent: view.members.iter().any(|member| member.standing.is_silent()),
             lingering: view.lingering.clone(),
         }
     }

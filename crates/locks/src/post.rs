@@ -34,7 +34,7 @@ pub(crate) struct Post {
     pub me: NodeId,
     pub placement: Rc<Placement>,
     pub detours: Detours,
-    /// Set when the view or a detour has changed.
+    /// Set when the view or a detour has changed, or a node has been found slow.
     pub is_rerouted: bool,
     /// The partitions to which a request has gone while somebody was known to be slow.
     pub to_check: Vec<Partition>,

@@ -2,18 +2,22 @@
 
 use std::time::Duration;
 
-use allmend_env::sleep;
+use allmend_env::{sleep, timeout};
 use allmend_format::{Feature, NodeId};
 use futures::future::{join, join_all};
 
 use crate::Key;
 use crate::message::{Call, Epoch, Reply};
 use crate::node::Node;
-use crate::post::Pace;
+use crate::post::{Pace, Post};
 use crate::roll_call::Question;
 
 /// How soon a node that was not ready is asked again.
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(5);
+
+/// How soon the holder of a lock is looked into while some node is known to be silent, and how often after that.
+const HURRIED_LOOK: Duration = Duration::from_millis(1);
+const NEXT_LOOK: Duration = Duration::from_millis(100);
 
 /// How old a table may be. One that has been replaced lacks the pins that were made since.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,10 +29,35 @@ pub(crate) enum Age {
 }
 
 impl Node {
+    pub(crate) async fn writer(&self, key: Key, age: Age) -> Option<NodeId> {
+        if !self.cluster.has_feature(Feature::Racks) {
+            return None;
+        }
+        self.ask_keeper(Call::Writer, key, age).await.pop().filter(|node| *node != self.cluster.me())
+    }
+
+    pub(crate) async fn until_writer_is_silent(&self, key: Key) {
+        let is_troubled =
+            self.with(|state| state.post.detours.is_anybody_slow() || state.post.placement.has_silent);
+        sleep(if is_troubled { HURRIED_LOOK } else { self.roll_call.length() }).await;
+        loop {
+            let Some(writer) = self.writer(key, Age::Since(Epoch::default())).await else {
+                sleep(NEXT_LOOK).await;
+                continue;
+            };
+            let _watched = Question::new(self, self.placement().partition_of(key), Some(writer));
+            let is_silent =
+                |post: &Post| post.detours.is_slow(writer) || !post.placement.is_responsive(writer);
+            if timeout(NEXT_LOOK, self.until_rerouted(is_silent)).await.is_ok() {
+                return;
+            }
+        }
+    }
+
     pub(crate) async fn ask_keeper(&self, question: fn(Key) -> Call, key: Key, age: Age) -> Vec<NodeId> {
         let partition = self.placement().partition_of(key);
         loop {
-            let _watched = Question::new(self, partition);
+            let _watched = Question::new(self, partition, None);
             let (route, keepers) = self.route(partition);
             let ask = async {
                 // Members of earlier releases do not know that question, and take no detours.

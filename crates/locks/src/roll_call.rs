@@ -45,25 +45,28 @@ pub(crate) struct RollCall {
     open: RefCell<BTreeMap<NodeId, OpenCall>>,
     /// The latest round in which a call was made that has been answered.
     last_answered: Cell<u64>,
-    /// How many questions to each partition's keeper are waiting for an answer, and since which round some have been.
-    questions: RefCell<BTreeMap<Partition, (usize, u64)>>,
+    /// How many questions wait for each subject, and since which round some have.
+    questions: RefCell<BTreeMap<Subject, (usize, u64)>>,
 }
+
+/// The keepers of a partition, or the holder of one of its locks.
+type Subject = (Partition, Option<NodeId>);
 
 struct OpenCall {
     round: u64,
     is_slow: bool,
 }
 
-/// While this lives, the roll call watches over the keepers of a partition.
-pub(crate) struct Question<'a>(&'a Node, Partition);
+/// While this lives, the roll call watches over the keepers of a partition, or over a `holder`.
+pub(crate) struct Question<'a>(&'a Node, Subject);
 
 impl<'a> Question<'a> {
-    pub(crate) fn new(node: &'a Node, partition: Partition) -> Self {
+    pub(crate) fn new(node: &'a Node, partition: Partition, holder: Option<NodeId>) -> Self {
         let RollCall { questions, round, .. } = &node.roll_call;
-        questions.borrow_mut().entry(partition).or_insert((0, round.get())).0 += 1;
+        questions.borrow_mut().entry((partition, holder)).or_insert((0, round.get())).0 += 1;
         node.waits.ring_if(|| true);
         node.with(|state| state.avoid_slow_keepers(partition));
-        Self(node, partition)
+        Self(node, (partition, holder))
     }
 }
 
@@ -78,7 +81,7 @@ impl Drop for Question<'_> {
 }
 
 impl RollCall {
-    fn length(&self) -> Duration {
+    pub(crate) fn length(&self) -> Duration {
         let (stretch, when) = self.stretch.get();
         ROUND_MIN + stretch.saturating_sub(when.elapsed() / RECOVERY)
     }
@@ -98,15 +101,18 @@ pub(crate) async fn run(node: Rc<Node>) {
         node.waits.wait(roll_call.length()).await;
         let round = roll_call.round.get();
         roll_call.round.set(round + 1);
-        let mut overdue = node.with(|state| state.cache.take_overdue(&mut mark));
+        let requests = node.with(|state| state.cache.take_overdue(&mut mark));
+        let mut overdue = BTreeSet::from_iter(requests.into_iter().map(|partition| (partition, None)));
         let questions = roll_call.questions.borrow();
-        overdue.extend(questions.iter().filter(|(_, (_, since))| *since < round).map(|(it, _)| *it));
+        // A holder has been waited for already.
+        let due = questions.iter().filter(|((_, holder), (_, since))| *since < round || holder.is_some());
+        overdue.extend(due.map(|(subject, _)| *subject));
         node.waits.ring_if(|| !questions.is_empty());
         drop(questions);
         // Only then does every member understand a call and a detour.
         if node.cluster.has_feature(Feature::Racks) {
             give_verdicts(&node);
-            overdue.iter().for_each(|partition| node.with(|state| state.avoid_slow_keepers(*partition)));
+            overdue.iter().for_each(|(partition, _)| node.with(|state| state.avoid_slow_keepers(*partition)));
             whom_to_call(&node, &overdue).into_iter().for_each(|peer| call(&node, peer));
         }
     }
@@ -124,6 +130,7 @@ fn give_verdicts(node: &Node) {
                     state.post.detours.forget_quarrels();
                 }
                 state.post.detours.set_slow(*peer, true);
+                state.post.is_rerouted = true;
                 state.post.probe(*peer);
             });
         }
@@ -131,15 +138,17 @@ fn give_verdicts(node: &Node) {
     });
 }
 
-/// The keepers of the `overdue` partitions. Where one of those is late already, their stand-ins too.
-fn whom_to_call(node: &Node, overdue: &BTreeSet<Partition>) -> BTreeSet<NodeId> {
+/// Those who are `overdue`. Where one of them is late already, all its partition's candidates too, as witnesses.
+fn whom_to_call(node: &Node, overdue: &BTreeSet<Subject>) -> BTreeSet<NodeId> {
     let open = node.roll_call.open.borrow();
     let mut peers = BTreeSet::new();
     node.with(|state| {
-        for &partition in overdue {
-            let keepers = state.post.keepers(partition);
-            let is_late = keepers.iter().any(|keeper| open.contains_key(keeper));
-            peers.extend(if is_late { state.post.placement.candidates(partition) } else { keepers });
+        for (partition, holder) in overdue {
+            let awaited = if holder.is_some() { holder.as_slice() } else { state.post.keepers(*partition) };
+            peers.extend(awaited);
+            if awaited.iter().any(|node| open.contains_key(node)) {
+                peers.extend(state.post.placement.candidates(*partition));
+            }
         }
     });
     peers.retain(|peer| *peer != node.cluster.me() && !open.contains_key(peer));

@@ -59,6 +59,10 @@ impl Detours {
         self.overruled.clear();
     }
 
+    pub(crate) fn is_slow(&self, node: NodeId) -> bool {
+        self.slow.contains(&node)
+    }
+
     pub(crate) fn is_anybody_slow(&self) -> bool {
         !self.slow.is_empty()
     }

@@ -102,7 +102,7 @@ impl State {
         match call {
             Call::Install(partition, epoch, ..) => self.follow(partition, epoch),
             Call::Report(ref wanted) => wanted.iter().for_each(|(it, epoch)| self.follow(*it, *epoch)),
-            Call::Pins(key) | Call::LingeringPins(key) => {
+            Call::Pins(key) | Call::LingeringPins(key) | Call::Writer(key) => {
                 let partition = self.post.placement.partition_of(key);
                 if self.post.first_keeper(partition) != Some(self.post.me) {
                     self.post.tell_of_detour(from, Pace::Urgent, partition);
@@ -133,6 +133,7 @@ impl State {
             Call::LingeringPins(key) => {
                 keeper.lingering_pins(post, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes))
             }
+            Call::Writer(key) => keeper.writer(post, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
             Call::Present => Some(Reply::Present),
             Call::InUse(partition) => keeper.in_use(partition).map(Reply::InUse),
             Call::IsVoid(key) => Some(Reply::IsVoid(cache.downconvert_if_void(post, key))),

@@ -13,6 +13,7 @@ mod lookup;
 mod make;
 mod moves;
 mod owner;
+mod passing;
 mod prefetch;
 mod remove;
 mod rename;
@@ -41,6 +42,7 @@ pub(crate) struct Directories {
     pending_requests: owner::PendingRequests,
     pub shown: shown::Shown,
     moves: moves::Moves,
+    journals: passing::Journals,
     pub walks: prefetch::Walks,
 }
 

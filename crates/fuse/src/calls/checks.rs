@@ -4,6 +4,8 @@
 //! knows its times. But its mode, its user and its group rest on the access lock, which stays here. So when the owner is
 //! slow, the node looks at the caller, and gives a mere check those with the times that it knew last.
 //!
+//! Without that lock, they can still be read from a silent holder's journal (`Fs::permissions_in_passing`).
+//!
 //! It does so at once in a hot directory. There the owner must know whether anybody has been shown the times, since
 //! it may then make no change for a call that has failed meanwhile (`Fs::is_hot`).
 //!
@@ -56,6 +58,10 @@ impl Adapter {
             }
             rights().await
         };
+        let in_passing = async {
+            self.fs.until_held_by_silent(file).await;
+            Box::pin(self.rights_in_passing(inode, thread)).await
+        };
         tokio::select! {
             biased;
             outcome = &mut all => match outcome {
@@ -64,6 +70,7 @@ impl Adapter {
                 outcome => outcome.map(Learnt::All),
             },
             Some(rights) = in_the_end => Ok(Learnt::Rights(rights)),
+            Some(rights) = in_passing => Ok(Learnt::Rights(rights)),
         }
     }
 
@@ -76,20 +83,37 @@ impl Adapter {
         self.rights_at_home(inode, thread).await
     }
 
-    /// The same, if `thread` is known to be checking.
+    /// The same for a directory that a silent node holds, whose permissions need not be known here.
+    async fn rights_in_passing(&self, inode: &Inode, thread: u32) -> Option<Permissions> {
+        if !self.cache.kernel.is_checking(thread).await || !self.may_go_by_rights(inode, thread).await {
+            return None;
+        }
+        match self.fs.remembered_permissions(inode.file.id) {
+            None => self.fs.permissions_in_passing(inode.file.id).await,
+            remembered => remembered,
+        }
+    }
+
+    /// [`Self::rights_for_check`], if `thread` is known to be checking.
     async fn rights_at_home(&self, inode: &Inode, thread: u32) -> Option<Permissions> {
         self.fs.remembered_permissions(inode.file.id)?;
-        // The attributes would also have shown that `..` leads to the right place (rule 1 in `moves`).
-        let may_climb = async { self.may_climb(thread, self.cache.kernel.purpose(thread).await).await };
-        tokio::select! {
-            biased;
-            true = self.is_at_home(inode) => {}
-            false = may_climb => {}
-            else => return None,
+        if !self.may_go_by_rights(inode, thread).await {
+            return None;
         }
         reached("a check did not wait for a directory's owner");
         self.fs.check_route(inode.file.id);
         self.fs.remembered_permissions(inode.file.id)
+    }
+
+    /// The attributes would also have shown that `..` leads to the right place (rule 1 in `moves`).
+    async fn may_go_by_rights(&self, inode: &Inode, thread: u32) -> bool {
+        let may_climb = async { self.may_climb(thread, self.cache.kernel.purpose(thread).await).await };
+        tokio::select! {
+            biased;
+            true = self.is_at_home(inode) => true,
+            false = may_climb => true,
+            else => false,
+        }
     }
 
     /// Whether the directory of `inode` has the name that the kernel has for it, or is the mount's root.

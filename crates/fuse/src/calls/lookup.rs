@@ -26,9 +26,6 @@ use crate::kernel::Purpose;
 use crate::protocol::reply::{Entry, Reply};
 use crate::protocol::request::Request;
 
-/// How long the attributes of a directory that is new to the kernel are waited for.
-const PATIENCE: Duration = Duration::from_millis(30);
-
 /// How long the owner of a file that the kernel knows is waited for, by all lookups together. Most of these hold no lock.
 const OWNER_PATIENCE: Duration = Duration::from_secs(1);
 
@@ -378,7 +375,7 @@ impl Adapter {
         let (handle, attr) = match entry.kind {
             _ if holds => self.fs.open(entry.file).await.map(|(handle, attr)| (Some(handle), Some(attr)))?,
             FileKind::Directory => {
-                (None, timeout(PATIENCE, self.fs.getattr(entry.file)).await.ok().transpose()?)
+                (None, self.fs.unless_slow(entry.file, self.fs.getattr(entry.file)).await.transpose()?)
             }
             _ => (None, Some(self.fs.getattr(entry.file).await?)),
         };

@@ -44,6 +44,7 @@ impl Lock<'_> {
         let idle_in = self.entry.written_in + IDLE_ROUNDS;
         let keep = match wish {
             WhenIdle::Keep => return self.register_birth(),
+            WhenIdle::Unsettled => return self.look_again_in(round + 1),
             WhenIdle::InUse => Err(round + IDLE_ROUNDS),
             _ if idle_in > round => Err(idle_in),
             _ if self.entry.writer || self.entry.traffic.is_some() => Err(round + 1),

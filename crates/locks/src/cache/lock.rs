@@ -304,6 +304,7 @@ impl Lock<'_> {
     pub(super) fn register_birth(&mut self) {
         if self.entry.is_held_by_birth && self.entry.asking().is_none() && self.entry.giving().is_none() {
             reached("a new key that stayed in use was registered");
+            self.entry.known_to_keepers = true;
             self.request(Mode::Exclusive, Urge::Always);
         }
     }

@@ -19,7 +19,8 @@ use bytes::Bytes;
 use self::arbiter::Arbiter;
 use self::replica::Replica;
 pub(crate) use self::table::{Row, Table};
-use crate::message::{Change, Epoch, Message, Obstacle, ToHolder, ToKeeper};
+use crate::key::Level;
+use crate::message::{Change, Epoch, Message, Obstacle, Ticket, ToHolder, ToKeeper};
 use crate::placement::{Keepers, Partition, Placement};
 use crate::post::{Pace, Post};
 use crate::{Key, Stats};
@@ -280,6 +281,14 @@ impl Keeper {
     pub(crate) fn lingering_pins(&mut self, post: &Post, key: Key) -> Option<(Epoch, Vec<NodeId>)> {
         let (_, replica) = self.shares[post.placement.partition_of(key).index()].deciding()?;
         Some((replica.epoch, crate::lingering::pinners(&replica.table, key, &post.placement)))
+    }
+
+    /// The same for the member that was granted `key` exclusively.
+    pub(crate) fn writer(&mut self, post: &Post, key: Key) -> Option<(Epoch, Vec<NodeId>)> {
+        let (_, replica) = self.shares[post.placement.partition_of(key).index()].deciding()?;
+        let holdings = replica.table.holdings(key).iter().filter(|it| post.placement.is_member(it.node));
+        let writers = holdings.filter(|it| it.level == Level::Exclusive && it.ticket != Ticket::BIRTH);
+        Some((replica.epoch, writers.map(|it| it.node).collect()))
     }
 
     pub(crate) fn has_takeovers_to_begin(&self) -> bool {

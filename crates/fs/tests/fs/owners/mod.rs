@@ -6,6 +6,7 @@ mod deaths;
 mod durability;
 mod killing;
 mod ownership;
+mod passing;
 mod permissions;
 mod races;
 mod ring;
