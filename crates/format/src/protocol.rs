@@ -74,6 +74,12 @@ impl Protocols {
     /// The first in which a node keeps another's advisory locks and pins for that one's successor.
     pub const TRUSTS: u16 = 10;
 
+    /// The first in which one node adds up for all how full the volume is.
+    pub const TREASURERS: u16 = 10;
+
+    /// The first in which a node lets an idle connection stay closed.
+    pub const IDLE_LINKS: u16 = 10;
+
     /// The newest version in both ranges, if there is one.
     pub fn agree(self, other: Self) -> Option<u16> {
         Some(self.newest.min(other.newest)).filter(|version| *version >= self.oldest.max(other.oldest))

@@ -5,9 +5,9 @@
 //!
 //! No time limits the wait, since a node needs the disk to take the news in. It ends with that node, or with the caller.
 //!
-//! Nobody is known to have a directory open. So all nodes are told, as of a move, and those are waited for whose kernels
-//! have it, unless they have lost their leases. All are told of a file's new user too, for the sake of `O_PATH`, but
-//! only its openers are waited for.
+//! Nobody is known to have a directory open. So the nodes whose kernels have it are told, as of a move, and are waited
+//! for unless they have lost their leases. All are told of a file's new user, for the sake of `O_PATH` (see
+//! `new_users`), but only its openers are waited for.
 //!
 //! A directory that loses its sticky bit is told of in the same way. A kernel goes by that unasked too (`xattr_permission`).
 
@@ -15,7 +15,7 @@ use std::rc::Rc;
 
 use allmend_cluster::{Standing, View};
 use allmend_env::{failpoint, spawn};
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_format::{Feature, FileId, NodeId, Protocols};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -50,6 +50,9 @@ impl Fs {
         if self.locks.is_unheard_of(Lock::File(file).key()) {
             return;
         }
+        if self.cluster.has_feature(Feature::Racks) {
+            return self.spread_new_users([file]);
+        }
         for node in self.cluster.view().members.iter().map(|member| member.node) {
             let listens = self.cluster.protocol_with(node).is_none_or(|it| it >= Protocols::NEW_OWNERS);
             if listens && node != self.cluster.me() && !openers.contains(&node) {
@@ -58,7 +61,7 @@ impl Fs {
         }
     }
 
-    /// Tells all nodes that `dir` has another owner or group, or is no longer sticky.
+    /// Tells the nodes that are present there that `dir` has another owner or group, or is no longer sticky.
     pub(crate) async fn tell_of_directorys_new_owner(&self, dir: FileId) {
         let Some(fs) = self.this.upgrade().filter(|_| !self.locks.is_unheard_of(Lock::File(dir).key()))
         else {
@@ -82,15 +85,17 @@ impl Fs {
     }
 
     pub(crate) fn serve_new_owners(&self) {
-        self.serve(peers::CHOWN_NOTICE, async |fs, _, file: FileId| {
-            fs.unanswered.overtake(file);
-            failpoint("fs.given_away.begin").await;
-            if let Some(kernel) = fs.kernel_cache()
-                && (fs.is_open(file) || kernel.knows(file))
-                && let Ok(attr) = fs.getattr(file).await
-            {
-                kernel.given_away(attr).await;
-            }
-        });
+        self.serve(peers::CHOWN_NOTICE, async |fs, _, file: FileId| fs.hear_of_new_owner(file).await);
+    }
+
+    pub(crate) async fn hear_of_new_owner(&self, file: FileId) {
+        self.unanswered.overtake(file);
+        failpoint("fs.given_away.begin").await;
+        if let Some(kernel) = self.kernel_cache()
+            && (self.is_open(file) || kernel.knows(file))
+            && let Ok(attr) = self.getattr(file).await
+        {
+            kernel.given_away(attr).await;
+        }
     }
 }

@@ -2,14 +2,15 @@
 //!
 //! A program can hold a file without its node's knowing: by `O_PATH`, as a FIFO, or as its working directory. So the file
 //! is freed, and the program may still `fstat` it. Whoever frees a file remembers how it was for a while, and a node
-//! that needs to know asks all the others. That is rare, so deleting costs no message.
+//! that needs to know asks: the last to have held it exclusively, and only then all the others. So deleting
+//! costs no message.
 
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;
 
 use allmend_env::timeout;
 use allmend_format::inode::Inode;
-use allmend_format::{FileId, Protocols};
+use allmend_format::{FileId, NodeId, Protocols};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -18,13 +19,16 @@ use rustc_hash::FxBuildHasher;
 use zerocopy::IntoBytes;
 
 use crate::inode::{Exclusive, told_attr};
-use crate::{Attr, Fs, peers};
+use crate::{Attr, Fs, Lock, peers};
 
 /// How many directories are remembered, and how many other files.
 const REMEMBERED_MAX: usize = 16 << 10;
 
 /// How long a silent node is waited for, if no other knows.
 const PATIENCE: Duration = Duration::from_secs(5);
+
+/// How long the node that is likely to know is waited for, before the others are asked too.
+const LIKELY_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The fields of each inode, or `None` if all other nodes have said that they do not know.
 type Remembered = LruCache<FileId, Option<Bytes>, FxBuildHasher>;
@@ -76,8 +80,22 @@ impl Fs {
     }
 
     async fn ask_how_it_ended(&self, file: FileId) -> Option<Bytes> {
-        let view = self.cluster.view();
-        let others = view.members.iter().map(|member| member.node).filter(|node| *node != self.cluster.me());
+        let ask_likely = async {
+            let last_writer = self.locks.last_writer(Lock::File(file).key()).await.ok()?;
+            self.ask_whether_freed(last_writer.or(file.creator()), file).await
+        };
+        match timeout(LIKELY_PATIENCE, ask_likely).await {
+            Ok(Some(fields)) => Some(fields),
+            _ => self.ask_whether_freed(self.members(), file).await,
+        }
+    }
+
+    async fn ask_whether_freed(
+        &self,
+        nodes: impl IntoIterator<Item = NodeId>,
+        file: FileId,
+    ) -> Option<Bytes> {
+        let others = nodes.into_iter().filter(|node| *node != self.cluster.me());
         let ask = |node| self.ask_since(Protocols::FREED_FILES, node, peers::FREED, &file);
         let mut answers = FuturesUnordered::from_iter(others.map(ask));
         while let Some(answer) = answers.next().await {

@@ -31,6 +31,9 @@ pub trait KernelCache {
     /// A node that had set out to move `dir` has gone without a word.
     fn may_have_moved(&self, _dir: FileId) {}
 
+    /// From now on this node is told when `dir` moves or gets another owner. It may have missed such news so far.
+    fn catch_up_on(&self, _dir: FileId) {}
+
     /// Another node has shortened `file`, which is open here, to `size`. It may have grown again since.
     fn shrunk(&self, _file: FileId, _size: u64) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})

@@ -38,6 +38,7 @@ mod keys;
 mod mkfs;
 mod mount;
 mod names;
+mod new_users;
 mod occupant;
 mod peers;
 mod permissions;
@@ -100,6 +101,8 @@ pub struct Fs {
     /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.
     serials: [Cell<u32>; 2],
     freed: freed::Freed,
+    new_users: new_users::NewUsers,
+    arrivals: data::Arrivals,
     pageless: silent::Pageless,
 }
 

@@ -137,6 +137,8 @@ impl Fs {
             advisory: Default::default(),
             serials: [0, 1].map(Cell::new),
             freed: Default::default(),
+            new_users: Default::default(),
+            arrivals: Default::default(),
         }
     }
 
@@ -150,6 +152,7 @@ impl Fs {
         self.serve_advisory_locks();
         self.serve_extensions();
         self.serve_new_owners();
+        self.serve_new_users();
         self.serve_writers_of_programs();
         self.serve_moves();
         self.serve_freed_files();
@@ -171,6 +174,8 @@ impl Fs {
             env::spawn(self.allocator().feed_waiters()),
             env::spawn(self.allocator().lead_reclaims()),
             env::spawn(self.allocator().follow_deaths()),
+            env::spawn(self.allocator().report_totals()),
+            env::spawn(self.clone().catch_up_after_deaths()),
             env::spawn(self.allocator().sweep_orphans()),
             env::spawn(self.allocator().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),

@@ -100,6 +100,18 @@ pub const ENTRUST: Channel = Channel(130);
 /// Let go of them. Have you had them until now?
 pub const END_TRUST: Channel = Channel(131);
 
+/// For the treasurer: how much have all but I used?
+pub const SUM: Channel = Channel(132);
+
+/// Not a question: these are my totals until I say otherwise, or I say so now.
+pub const SETTLED: Channel = Channel(133);
+
+/// For the first member: tell all that these files have other users.
+pub const SPREAD: Channel = Channel(134);
+
+/// These files have other users.
+pub const NEW_USERS: Channel = Channel(140);
+
 /// Read the superblock again.
 pub const GROWN: Channel = Channel(40);
 

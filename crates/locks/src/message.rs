@@ -178,6 +178,8 @@ pub(crate) enum Call {
     InUse(Partition),
     /// Which member, if any, has been granted this key exclusively? To hold it by birth does not count.
     Writer(Key),
+    /// Which node has last given it up after such a grant, if you remember?
+    LastWriter(Key),
 }
 
 /// The answer to a [`Call`].
@@ -241,7 +243,7 @@ impl Call {
             Self::IsVoid(_) => "is_void",
             Self::Census(..) => "census",
             Self::Present => "roll_call",
-            Self::InUse(_) | Self::Writer(_) => "pins",
+            Self::InUse(_) | Self::Writer(_) | Self::LastWriter(_) => "pins",
             Self::Pins(_) | Self::HasPin(_) | Self::IsInUse(_) | Self::LingeringPins(_) => "pins",
         }
     }

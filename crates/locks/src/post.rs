@@ -12,6 +12,7 @@ use rustc_hash::FxHashMap;
 
 use crate::Stats;
 use crate::births::Watermarks;
+use crate::keeper::LastWriters;
 use crate::message::{self, Epoch, Message};
 use crate::placement::{Partition, Placement};
 use crate::route::Detours;
@@ -38,6 +39,7 @@ pub(crate) struct Post {
     pub is_rerouted: bool,
     /// The partitions to which a request has gone while somebody was known to be slow.
     pub to_check: Vec<Partition>,
+    pub last_writers: LastWriters,
     pub stats: Stats,
     /// What is waiting to go to each peer.
     batches: FxHashMap<NodeId, Batch>,
@@ -54,13 +56,14 @@ pub(crate) struct Post {
 impl Post {
     pub(crate) fn new(me: NodeId, placement: Rc<Placement>) -> Self {
         let (stats, batches, urgent, probes, watermarks, to_fetch) = Default::default();
-        let (detours, is_rerouted, to_check) = Default::default();
+        let (detours, is_rerouted, to_check, last_writers) = Default::default();
         Self {
             me,
             placement,
             detours,
             is_rerouted,
             to_check,
+            last_writers,
             stats,
             batches,
             urgent,

@@ -29,11 +29,12 @@ pub(crate) enum Age {
 }
 
 impl Node {
-    pub(crate) async fn writer(&self, key: Key, age: Age) -> Option<NodeId> {
+    /// The other node that a `question` of protocol 10 names. It is asked only where every member knows it.
+    pub(crate) async fn ask_who(&self, question: fn(Key) -> Call, key: Key, age: Age) -> Option<NodeId> {
         if !self.cluster.has_feature(Feature::Racks) {
             return None;
         }
-        self.ask_keeper(Call::Writer, key, age).await.pop().filter(|node| *node != self.cluster.me())
+        self.ask_keeper(question, key, age).await.pop().filter(|node| *node != self.cluster.me())
     }
 
     pub(crate) async fn until_writer_is_silent(&self, key: Key) {
@@ -41,7 +42,7 @@ impl Node {
             self.with(|state| state.post.detours.is_anybody_slow() || state.post.placement.has_silent);
         sleep(if is_troubled { HURRIED_LOOK } else { self.roll_call.length() }).await;
         loop {
-            let Some(writer) = self.writer(key, Age::Since(Epoch::default())).await else {
+            let Some(writer) = self.ask_who(Call::Writer, key, Age::Since(Epoch::default())).await else {
                 sleep(NEXT_LOOK).await;
                 continue;
             };

@@ -102,7 +102,7 @@ impl State {
         match call {
             Call::Install(partition, epoch, ..) => self.follow(partition, epoch),
             Call::Report(ref wanted) => wanted.iter().for_each(|(it, epoch)| self.follow(*it, *epoch)),
-            Call::Pins(key) | Call::LingeringPins(key) | Call::Writer(key) => {
+            Call::Pins(key) | Call::LingeringPins(key) | Call::Writer(key) | Call::LastWriter(key) => {
                 let partition = self.post.placement.partition_of(key);
                 if self.post.first_keeper(partition) != Some(self.post.me) {
                     self.post.tell_of_detour(from, Pace::Urgent, partition);
@@ -134,6 +134,8 @@ impl State {
                 keeper.lingering_pins(post, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes))
             }
             Call::Writer(key) => keeper.writer(post, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
+            Call::LastWriter(key) => (keeper.writer(post, key))
+                .map(|(epoch, _)| Reply::Pins(epoch, Vec::from_iter(post.last_writers.get(key)))),
             Call::Present => Some(Reply::Present),
             Call::InUse(partition) => keeper.in_use(partition).map(Reply::InUse),
             Call::IsVoid(key) => Some(Reply::IsVoid(cache.downconvert_if_void(post, key))),

@@ -179,7 +179,7 @@ impl Peers {
             if made.elapsed() < peers.me.timing.tick() {
                 sleep(peers.me.timing.tick() / 4).await;
             }
-            if !link.borrow().is_connected() {
+            if !link.borrow().is_connected() && !link.borrow().may_stay_broken() {
                 reached("a connection to a peer was lost");
                 peers.dial(peer, &link);
             }
@@ -270,7 +270,10 @@ impl Peers {
                     // These wait for no view, since they are to show the network's health and not the disk's.
                     true if item == Item::Challenge => link.push(Item::Echo, || heard),
                     true if item == Item::Echo => link.echoes += 1,
-                    true => link.inbox.push_back((*view, item)),
+                    true => {
+                        link.idle_sweeps = 0;
+                        link.inbox.push_back((*view, item));
+                    }
                     false => reached("a message arrived twice"),
                 },
             }

@@ -72,6 +72,8 @@ pub(super) struct Link {
     /// The last attempt to connect found that the peer is not there.
     pub is_refused: bool,
     pub is_closed: bool,
+    /// How many sweeps have passed since an item was last sent or received (see `idle`).
+    pub idle_sweeps: u8,
     /// How many connections there have been.
     pub serial: u64,
     /// Since when an acknowledgement has been awaited. This time, like the other durations here, is on the watch clock.
@@ -116,7 +118,7 @@ impl Link {
             && self.current == Some(Caller::Lower)
             && self.connection_age().is_some_and(|age| age < STALL);
         self.serial += 1;
-        self.is_refused = false;
+        (self.is_refused, self.idle_sweeps) = (false, 0);
         let outlet = Rc::downgrade(outlet);
         self.connections[caller as usize] =
             Some(Connection { serial: self.serial, made: now(), writer: None, outlet, _alive: alive });
@@ -133,6 +135,12 @@ impl Link {
             let mut callers = [Caller::Lower, Caller::Higher].into_iter();
             self.switch_to(callers.find(|other| self.connections[*other as usize].is_some()));
         }
+    }
+
+    /// Ends the connections, until there is something to say.
+    pub fn hang_up(&mut self) {
+        self.connections = Default::default();
+        self.switch_to(None);
     }
 
     fn switch_to(&mut self, caller: Option<Caller>) {
@@ -152,6 +160,7 @@ impl Link {
             self.waiting_since = now();
         }
         self.undelivered_since.get_or_insert_with(now);
+        self.idle_sweeps = 0;
         self.sequence.push(item);
         self.wake_writer();
     }

@@ -8,6 +8,7 @@ mod connection;
 mod frame;
 mod fuzz;
 mod handshake;
+mod idle;
 mod link;
 mod liveness;
 mod outlet;
@@ -113,6 +114,7 @@ impl Peers {
         me.spawn(peers.clone(), async |peers| peers.accept(listener).await);
         me.spawn(peers.clone(), Self::tick);
         me.spawn(peers.clone(), Self::follow_views);
+        me.spawn(peers.clone(), Self::close_idle_connections);
         me.spawn(HangUp(peers.clone()), async |guard| guard.0.deliver_locally().await);
         peers
     }

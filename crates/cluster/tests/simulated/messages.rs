@@ -147,3 +147,28 @@ fn silent_callers_are_turned_out_oldest_first_and_leave_room_for_a_whole_cluster
         assert_eq!(waiting[1].get(), nodes);
     });
 }
+
+#[test]
+fn a_large_cluster_closes_idle_connections_and_loses_no_message_by_that() {
+    simulate(1, async || {
+        const SIZE: usize = 140;
+        let farm = Farm::start(SIZE as _, SIZE as _).await;
+        let (from, arrived) = (farm.node(0), Rc::new(Cell::new(0)));
+        let others = Vec::from_iter((1..SIZE).map(|index| farm.node(index)));
+        for other in &others {
+            let arrived = arrived.clone();
+            other.on_message(CHANNEL, move |_, _| arrived.update(|count| count + 1));
+        }
+        let connected = || others.iter().filter(|other| from.is_connected_to(other.me())).count();
+        for round in 1..=2 {
+            farm.host(0).enter(|| others.iter().for_each(|to| from.send(to.me(), CHANNEL, Bytes::new())));
+            sleep(ms(1000)).await;
+            assert_eq!((arrived.get(), connected()), (round * others.len(), others.len()));
+            if round == 1 {
+                sleep(ms(55_000)).await;
+                assert!(connected() <= 8, "{} are still open", connected());
+            }
+        }
+        assert_eq!(from.view().active().count(), SIZE);
+    });
+}

@@ -62,6 +62,7 @@ impl Fs {
         change(buffer);
         all.blocks.update(|sum| sum + buffer.blocks - blocks);
         all.new_blocks.update(|sum| sum + buffer.new_blocks - new_blocks);
+        self.note_usage_change();
     }
 
     /// Takes the buffer off the file, to be written back or dropped.
@@ -69,6 +70,7 @@ impl Fs {
         let buffer = locked.buffer.take()?;
         self.buffered.blocks.update(|sum| sum - buffer.blocks);
         self.buffered.new_blocks.update(|sum| sum - buffer.new_blocks);
+        self.note_usage_change();
         Some(buffer)
     }
 }

@@ -35,6 +35,7 @@ pub use cache::CachedReader;
 pub use handle::Handle;
 pub(crate) use handle::{AdvisoryLocks, OpenFile};
 pub(crate) use mapper::Read;
+pub(crate) use presence::Arrivals;
 pub use presence::Presence;
 pub(crate) use question::{Consulted, Question};
 pub use read::joined;

@@ -284,6 +284,7 @@ impl InodeCache {
             edits.into_iter().filter_map(|edit| self.apply(edit, lsn, &mut changes)).collect();
         self.ledger.borrow_mut().drain_changes(&mut changes);
         self.quotas.drain_changes(&mut changes);
+        self.note_usage_change();
         self.counters.transactions.update(|count| count + 1);
         assert_eq!(self.journal.append(room, changes), lsn);
         // Any of them may now betray what another rested on: a file's link count, that its new name was vacant.

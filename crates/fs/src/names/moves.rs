@@ -1,8 +1,11 @@
 //! Telling the other nodes that a directory has moved, and finding out where one is.
 //!
-//! A kernel answers `getcwd` by where it last saw a directory, and never asks. So all nodes are told of a move, and the
-//! rename returns once those that are *present* in the directory have put their kernels right. A node is present while
+//! A kernel answers `getcwd` by where it last saw a directory, and never asks. So the nodes that are *present* in
+//! the directory are told of a move, and the rename returns once they have put their kernels right. A node is present while
 //! its kernel has the directory, and says so by a pin on [`Lock::Presence`]. A directory's creator always counts.
+//!
+//! A node that has only just registered looks for itself. Earlier releases do not, so while the volume may have such
+//! members, all nodes are told.
 //!
 //! One that is silent is not waited for. The message still reaches it if it lives.
 //!
@@ -15,7 +18,7 @@ use std::time::Duration;
 
 use allmend_cluster::{Channel, Standing, View};
 use allmend_env::{failpoint, reached, sleep, spawn, timeout};
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_format::{Feature, FileId, NodeId, Protocols};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -26,6 +29,9 @@ use crate::{Error, Fs, Lock, Result, peers};
 
 /// If all nodes have answered by then, nobody need ask which are present.
 const PROMPT: Duration = Duration::from_millis(5);
+
+/// If the keepers have not said by then who is present, all nodes are told.
+const LISTING_MAX: Duration = Duration::from_millis(100);
 
 /// How long a node that is present may take to say whether its kernel has followed.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -70,18 +76,38 @@ impl Fs {
         self.tell_all(place.dir, (peers::MOVED, Protocols::MOVES), peers::encode(place)).await
     }
 
-    /// Sends `news` to every node that speaks its `version`, and says whether those present in `dir` have taken it in.
+    /// Sends `news`, which needs that `version`, and says whether those present in `dir` have taken it in.
     async fn tell_all(&self, dir: FileId, (channel, version): (Channel, u16), news: Bytes) -> bool {
         self.tell_those_present(dir, version, async |node| self.tell(node, channel, &news).await).await
     }
 
-    /// Starts to `tell` every node that speaks this `version`, and waits for those present in `dir`. Whether all agreed.
+    /// Does `tell` for each node that is present in `dir`, and says whether all agreed.
     pub(crate) async fn tell_those_present(
         &self,
         dir: FileId,
         version: u16,
         tell: impl AsyncFn(NodeId) -> bool,
     ) -> bool {
+        // Every kernel has the root.
+        if self.cluster.has_feature(Feature::Racks) && dir != self.root() {
+            if self.locks.is_unheard_of(Lock::File(dir).key()) {
+                return true;
+            }
+            let listed = timeout(LISTING_MAX, self.locks.holders(Lock::Presence(dir.block()).key())).await;
+            if let Ok(Ok(mut present)) = listed {
+                let is_other =
+                    |it: &NodeId| *it != self.cluster.me() && self.cluster.view().standing(*it).is_some();
+                present.extend(dir.creator().filter(|it| is_other(it) && !present.contains(it)));
+                return !join_all(present.into_iter().map(async |node| tell(node).await))
+                    .await
+                    .contains(&false);
+            }
+        }
+        self.tell_everybody(dir, version, tell).await
+    }
+
+    /// Starts to `tell` every node that speaks this `version`, and waits for those present in `dir`.
+    async fn tell_everybody(&self, dir: FileId, version: u16, tell: impl AsyncFn(NodeId) -> bool) -> bool {
         let (view, is_unheard_of) = (self.cluster.view(), self.locks.is_unheard_of(Lock::File(dir).key()));
         let speaks = |node, version| self.cluster.protocol_with(node).is_none_or(|it| it >= version);
         let listed = async {

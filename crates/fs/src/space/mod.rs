@@ -24,6 +24,7 @@ mod spared;
 mod tend;
 mod thin;
 mod trade;
+mod treasurer;
 mod unmap;
 mod usage;
 mod waiters;

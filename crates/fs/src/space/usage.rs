@@ -1,20 +1,21 @@
 //! How full the volume is: the sum of every slot's running totals.
 //!
-//! The cost depends on the number of nodes, and not on the size of the volume. Mounted nodes are
-//! asked; the rest, and those that do not answer in time, are taken from the disk.
+//! The cost does not depend on the size of the volume. One node does it for all (see `treasurer`). Mounted nodes
+//! are asked; the rest, and those that do not answer in time, are taken from the disk.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use allmend_device::Disk;
 use allmend_env::{self as env, Instant};
-use allmend_format::{BLOCK_BYTES, Block, Slot, Superblock};
+use allmend_format::{BLOCK_BYTES, Block, NodeId, Protocols, Slot, Superblock};
 use futures::future::join_all;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
 use super::Allocator;
-use crate::peers::TOTALS;
+use super::treasurer::Promises;
+use crate::peers::{SUM, TOTALS};
 use crate::{Result, Usage, read_superblock};
 
 /// How long the other nodes' figures are reused, and how long one is waited for.
@@ -26,15 +27,25 @@ const READS_MAX: usize = 3;
 /// The newest totals that this node has heard of, slot by slot.
 #[derive(Default)]
 pub(crate) struct Census {
-    totals: RefCell<FxHashMap<Slot, Totals>>,
+    pub(super) totals: RefCell<FxHashMap<Slot, Totals>>,
     /// The view in which the disk's were last read. A slot without an owner changes only with the view.
     read_in_view: Cell<Option<u64>>,
     /// When the nodes were last asked. Held while they are.
     asked: tokio::sync::Mutex<Option<Instant>>,
+    /// The sum for the other slots, and when it was right. Held while it is asked for.
+    others: tokio::sync::Mutex<Option<(Totals, Instant)>>,
+    pub(super) promises: Promises,
 }
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Totals {
+/// Whom a census asks, besides the disk.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Asks {
+    Members,
+    Nobody,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Totals {
     used_blocks: i64,
     files: i64,
 }
@@ -44,14 +55,19 @@ impl Totals {
         let summary = head.ledger().summary;
         Self { used_blocks: summary.used_blocks.get(), files: summary.files.get() }
     }
+
+    fn sum<'a>(all: impl Iterator<Item = &'a Self>) -> Self {
+        all.fold(Self { used_blocks: 0, files: 0 }, |sum, it| Self {
+            used_blocks: sum.used_blocks.saturating_add(it.used_blocks),
+            files: sum.files.saturating_add(it.files),
+        })
+    }
 }
 
-fn add_up<'a>(superblock: &Superblock, totals: impl Iterator<Item = &'a Totals> + Clone) -> Usage {
-    let sum =
-        |field: fn(&Totals) -> i64| totals.clone().map(field).fold(0, i64::saturating_add).max(0) as u64;
-    let blocks = superblock.space_blocks();
-    let free_blocks = blocks.saturating_sub(sum(|totals| totals.used_blocks));
-    Usage { blocks, free_blocks, files: sum(|totals| totals.files) + 1 }
+fn add_up<'a>(superblock: &Superblock, totals: impl Iterator<Item = &'a Totals>) -> Usage {
+    let (sum, blocks) = (Totals::sum(totals), superblock.space_blocks());
+    let free_blocks = blocks.saturating_sub(sum.used_blocks.max(0) as u64);
+    Usage { blocks, free_blocks, files: sum.files.max(0) as u64 + 1 }
 }
 
 /// How full the volume on `disk` was at each node's last checkpoint, a second or two ago. It asks no node and takes no
@@ -78,41 +94,70 @@ impl Allocator {
     /// How full the volume is. Other nodes' changes show within a tenth of a second, and a deleted
     /// file's blocks when they have been freed.
     pub async fn statfs(&self) -> Result<Usage> {
+        let (me, mut others) = (self.cluster.me(), self.census.others.lock().await);
+        if others.is_none_or(|(_, as_of)| as_of.elapsed() > FRESH) {
+            let asked_at = env::now();
+            let (sum, age) = match self.ask_treasurer().await {
+                Ok(answer) => answer,
+                Err(asks) => self.sum_without(me.slot, asks).await?,
+            };
+            *others = Some((sum, asked_at - age.min(FRESH)));
+        }
+        let all = Vec::from_iter(others.iter().map(|(sum, _)| *sum).chain(self.own_totals()));
+        Ok(add_up(&self.superblock, all.iter()))
+    }
+
+    /// The sum for all other slots, and its age. Failing that, whom this node is to ask for itself.
+    async fn ask_treasurer(&self) -> Result<(Totals, Duration), Asks> {
+        let treasurer = self.first_member().filter(|it| *it != self.cluster.me()).ok_or(Asks::Members)?;
+        let ask = self.ask_since::<Option<_>>(Protocols::TREASURERS, treasurer, SUM, &());
+        // If all turned to each other whenever the treasurer is slow, they would make it slower.
+        env::timeout(2 * FRESH, ask).await.map_err(|_| Asks::Nobody)?.flatten().ok_or(Asks::Members)
+    }
+
+    /// The sum for all slots but one, and its age.
+    async fn sum_without(&self, slot: Slot, asks: Asks) -> Result<(Totals, Duration)> {
         let mut asked = self.census.asked.lock().await;
         if asked.is_none_or(|asked| asked.elapsed() > FRESH) {
-            self.take_census().await?;
+            self.take_census(asks).await?;
             *asked = Some(env::now());
         }
         let mut totals = self.census.totals.borrow_mut();
         totals.extend(self.own_totals().map(|own| (self.cluster.me().slot, own)));
-        Ok(add_up(&self.superblock, totals.values()))
+        let others = totals.iter().filter(|(other, _)| **other != slot).map(|(_, totals)| totals);
+        Ok((Totals::sum(others), asked.map_or(Duration::ZERO, |asked| asked.elapsed())))
     }
 
     /// Brings the totals of all other slots up to date.
-    async fn take_census(&self) -> Result<()> {
-        let (view, members) = (self.cluster.view().number, self.members());
-        if self.census.read_in_view.get() != Some(view) {
+    async fn take_census(&self, asks: Asks) -> Result<()> {
+        let (view, Census { totals, promises, read_in_view, .. }) = (self.cluster.view(), &self.census);
+        promises.settled.borrow_mut().retain(|node| view.standing(*node).is_some());
+        if read_in_view.get() != Some(view.number) || asks == Asks::Nobody {
             let heads = self.read_ledger_heads().await?;
-            self.census.read_in_view.set(heads.iter().all(|(_, head)| head.is_some()).then_some(view));
-            let mut totals = self.census.totals.borrow_mut();
+            read_in_view.set(heads.iter().all(|(_, head)| head.is_some()).then_some(view.number));
+            let (mut totals, settled) = (totals.borrow_mut(), promises.settled.borrow());
+            let to_be_asked = view.members.iter().map(|it| &it.node).filter(|_| asks == Asks::Members);
+            let heard = FxHashSet::from_iter(to_be_asked.chain(&*settled).map(|node| node.slot));
             for (slot, head) in heads {
                 // What a mounted node has said is newer than what it has written home.
-                if !(members.iter().any(|node| node.slot == slot) && totals.contains_key(&slot)) {
+                if !(heard.contains(&slot) && totals.contains_key(&slot)) {
                     totals.extend(head.map(|head| (slot, Totals::of(&head))));
                 }
             }
         }
-        let answers = members.iter().map(async |node| {
-            let totals: Option<Totals> = env::timeout(FRESH, self.ask(*node, TOTALS, &())).await.ok()??;
-            Some((node.slot, totals?))
-        });
-        let answers = join_all(answers).await;
-        self.census.totals.borrow_mut().extend(answers.into_iter().flatten());
+        let is_settled = |node: &NodeId| promises.settled.borrow().contains(node);
+        let changing = view.members.iter().filter(|it| asks == Asks::Members && !is_settled(&it.node));
+        let ask = async |node: NodeId| {
+            let told: Option<Totals> = env::timeout(FRESH, self.ask(node, TOTALS, &())).await.ok()??;
+            totals.borrow_mut().extend(told.filter(|_| !is_settled(&node)).map(|told| (node.slot, told)));
+            Some(())
+        };
+        join_all(Vec::from_iter(changing.map(|member| member.node)).into_iter().map(ask)).await;
         Ok(())
     }
 
     /// Buffered writes count as used: their space is promised.
-    fn own_totals(&self) -> Option<Totals> {
+    pub(super) fn own_totals(&self) -> Option<Totals> {
         let mut totals = self.ledger.borrow().head().map(Totals::of)?;
         let unplaced = self.files.upgrade().map_or(0, |files| files.unplaced_blocks());
         totals.used_blocks = totals.used_blocks.saturating_add_unsigned(unplaced);
@@ -121,5 +166,9 @@ impl Allocator {
 
     pub(crate) fn serve_totals(&self) {
         self.serve_from(self.this.clone(), TOTALS, async |allocator, _, (): ()| allocator.own_totals());
+        self.serve_from(self.this.clone(), SUM, async |allocator, from, (): ()| {
+            allocator.sum_without(from.slot, Asks::Members).await.ok()
+        });
+        self.hear_promises();
     }
 }

@@ -3,6 +3,7 @@
 mod advisory;
 mod age;
 mod bad_sectors;
+mod bystanders;
 mod caching;
 mod contents;
 mod famine;

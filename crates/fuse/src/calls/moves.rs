@@ -131,6 +131,10 @@ impl Follower for Adapter {
     fn may_have_moved(&self, dir: FileId) {
         self.check_place(dir, None);
     }
+
+    fn catch_up(self: Rc<Self>, dir: FileId) {
+        spawn(self.catch_up_on(dir));
+    }
 }
 
 impl Adapter {

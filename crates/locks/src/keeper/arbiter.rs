@@ -228,6 +228,9 @@ impl Lock<'_> {
         if holding.ticket > ticket || holding.level <= level {
             return;
         }
+        if holding.level == Level::Exclusive && holding.ticket != Ticket::BIRTH {
+            self.post.last_writers.note(self.key, node);
+        }
         if holding.level == Level::Exclusive
             && let Some((_, value)) = value.filter(|(epoch, _)| *epoch == self.replica.epoch)
         {

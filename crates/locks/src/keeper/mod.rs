@@ -6,6 +6,7 @@
 //! The slow steps of becoming first keeper are `takeover`'s.
 
 mod arbiter;
+mod last_writers;
 mod replica;
 mod table;
 mod values;
@@ -17,6 +18,7 @@ use allmend_format::NodeId;
 use bytes::Bytes;
 
 use self::arbiter::Arbiter;
+pub(crate) use self::last_writers::LastWriters;
 use self::replica::Replica;
 pub(crate) use self::table::{Row, Table};
 use crate::key::Level;

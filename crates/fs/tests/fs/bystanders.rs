@@ -1,0 +1,112 @@
+//! A call sends nothing to nodes that have nothing of its files, so its cost does not grow with the cluster.
+
+use std::time::Duration;
+
+use allmend_env::sleep;
+use allmend_fs::{FileId, Place, Rename, SetAttr};
+use futures::future::join_all;
+
+use crate::rig::*;
+
+const NODES: u16 = 24;
+const REST: Duration = Duration::from_secs(6);
+
+fn on_many_nodes(test: impl AsyncFnOnce(&Rig, &[Node])) {
+    on_volume_with_slots(1, NODES, 1024 * MIB, async |rig| {
+        let mut nodes = join_all((0..NODES).map(|_| rig.mount())).await;
+        nodes.sort_by_key(|node| node.fs().cluster().me());
+        test(rig, &nodes).await;
+    });
+}
+
+/// What `work` gives, and how many messages all nodes send until it is over, once they have come to rest.
+async fn cost<T>(nodes: &[Node], work: impl AsyncFnOnce() -> T) -> (T, u64) {
+    let sent = || nodes.iter().map(|node| node.fs().cluster().stats().messages_sent).sum::<u64>();
+    sleep(REST).await;
+    let (before, outcome) = (sent(), work().await);
+    sleep(Duration::from_millis(300)).await;
+    println!("{} messages", sent() - before);
+    (outcome, sent() - before)
+}
+
+async fn used_blocks(node: &Node) -> u64 {
+    node.run(async |fs| fs.statfs().await.map(|it| it.blocks - it.free_blocks).unwrap()).await
+}
+
+async fn make(node: &Node, name: &'static str, bytes: u64) -> FileId {
+    node.run(async move |fs| put(fs, fs.root(), name, &noise(1, bytes)).await.unwrap()).await
+}
+
+#[test]
+fn statfs_asks_one_node_and_still_shows_a_change_within_a_tenth_of_a_second() {
+    on_many_nodes(async |rig, nodes| {
+        let (before, messages) = cost(nodes, async || used_blocks(&nodes[5]).await).await;
+        assert_eq!(messages, 2);
+        make(&nodes[9], "frame", 4 * MIB).await;
+        sleep(Duration::from_millis(101)).await;
+        let after = used_blocks(&nodes[5]).await;
+        assert!(after >= before + 1024);
+
+        // The treasurer falls silent, and then another takes its place.
+        sleep(REST).await;
+        nodes[0].host.pause();
+        assert_eq!(used_blocks(&nodes[6]).await, after);
+        rig.kill(&nodes[0]);
+        assert_eq!(cost(&nodes[1..], async || used_blocks(&nodes[5]).await).await, (after, 2));
+    });
+}
+
+#[test]
+fn the_move_of_a_directory_and_its_chown_reach_only_those_who_are_present() {
+    on_many_nodes(async |_, nodes| {
+        let dir = nodes[3].run(async |fs| mkdir(fs, fs.root(), "shot").await).await;
+        let presence = nodes[4].run(async move |fs| (fs.getattr(dir).await.unwrap(), fs.be_present_in(dir)));
+        let presence = presence.await;
+        let rename = nodes[3]
+            .run(async |fs| fs.rename(fs.root(), b"shot", fs.root(), b"old", Rename::NoReplace).await);
+        rename.await.unwrap();
+        let announce = || {
+            nodes[3].run(async move |fs| {
+                fs.intend_move(dir).await;
+                fs.announce_move(&Place { dir, parent: fs.root(), name: b"old".into() }).await
+            })
+        };
+        let (is_confirmed, messages) = cost(nodes, async || announce().await).await;
+        assert!(is_confirmed && (4..=16).contains(&messages));
+        let chown = SetAttr { uid: Some(7), ..SetAttr::default() };
+        let chown = async || nodes[3].run(async move |fs| fs.setattr(dir, chown).await.unwrap()).await;
+        assert!(cost(nodes, chown).await.1 <= 16);
+        nodes[4].run(async |_| drop(presence)).await;
+    });
+}
+
+#[test]
+fn the_last_attributes_of_a_freed_file_come_from_the_node_that_freed_it() {
+    on_many_nodes(async |_, nodes| {
+        let file = make(&nodes[3], "frame", 9000).await;
+        nodes[4].run(async |fs| fs.unlink(fs.root(), b"frame").await.unwrap()).await;
+        let ask = async || nodes[5].run(async move |fs| fs.last_attr(file).await).await;
+        let (attr, messages) = cost(nodes, ask).await;
+        assert!(attr.unwrap().size == 9000 && messages <= 4);
+    });
+}
+
+#[test]
+fn the_news_of_many_chowns_travels_together() {
+    on_many_nodes(async |_, nodes| {
+        let make = nodes[3].run(async |fs| {
+            join_all((0..200).map(async |it| put(fs, fs.root(), &format!("{it}"), b"").await.unwrap())).await
+        });
+        let files = make.await;
+        let chown = nodes[4].run(async move |fs| {
+            for file in files {
+                fs.setattr(file, SetAttr { uid: Some(7), ..SetAttr::default() }).await.unwrap();
+            }
+        });
+        let heard = || nodes[9].fs().cluster().stats().messages_received;
+        let (before, announced) = (heard(), || nodes[0].fs().cluster().stats().channels.get(&140).copied());
+        chown.await;
+        sleep(Duration::from_millis(300)).await;
+        assert!(announced().is_some() && heard() - before < 100, "{}", heard() - before);
+    });
+}
