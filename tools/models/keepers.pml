@@ -6,6 +6,10 @@
  * Nodes learn of views late and may skip any. A call is one step at the callee, taken at any time
  * after it was made; a grant crawls along the chain of keepers a step at a time.
  *
+ * With DETOURS, a node that wants the lock may also choose other keepers by itself, rightly or wrongly. A detour takes the
+ * next number, as a view does, but only messages spread it. With SLOW, that node may stop for ever and is never suspected,
+ * so that nothing but a detour ends a wait for it.
+ *
  * Safety:   no node accepts the lock while another has it, even a dead one that is not yet replayed.
  * Liveness: every node that stays alive gets the lock.
  *
@@ -13,8 +17,15 @@
  * -DNO_COMPARE  the record on the disk is written without comparing
  * -DNO_FLOOR    a node accepts an old grant after reporting to a rebuild
  * -DNO_OUTDATED nobody tells a first keeper that a view it skipped has replaced it
+ * -DNO_DETOUR   nobody avoids a keeper that is slow
+ * -DNO_PREFIX   a request does not tell its keeper of the detour that it takes
+ * -DNO_REDIRECT nobody tells a requester that it has turned to former keepers
+ * -DNO_WARNING  nobody tells a former first keeper that sends a grant down its chain
  */
 
+#ifndef DETOURS
+#define DETOURS 0
+#endif
 #ifndef NODES
 #define NODES 3
 #endif
@@ -31,8 +42,14 @@
 #define RETURNS 1
 #endif
 
+#ifdef SLOW
+#define SLOW_DETOURS 1
+#else
+#define SLOW_DETOURS 0
+#endif
+
 /* Views are numbered from 1, and an epoch is the view in which it began. */
-#define VIEWS (2 + FAILURES + RETURNS)
+#define VIEWS (2 + FAILURES + RETURNS + DETOURS + SLOW_DETOURS)
 #define NOBODY NODES
 #define ALL ((1 << NODES) - 1)
 #define BIT(n) (1 << (n))
@@ -41,7 +58,8 @@
 #define AFTER(set, n) LOWEST((set) & ~(BIT((n) + 1) - 1))
 
 /* The cluster. The partition ranks nodes by number, so the lowest keeper is the first. */
-byte newest = 1;
+byte newest = 1; /* of views and detours */
+byte newest_view = 1;
 byte trusted = ALL;
 byte keepers[VIEWS];
 byte seen[NODES];
@@ -80,7 +98,8 @@ inline publish_view(number) {
         :: else
         fi
     }
-    newest = number
+    newest = number;
+    newest_view = newest
 }
 
 inline seal(n, epoch) {
@@ -119,7 +138,7 @@ inline die(n) {
 #define FAILURES_OF(n) \
     :: d_step { MAY_FAIL(n) -> failures++; die(n) } \
     :: d_step { MAY_FAIL(n) -> failures++; trusted = trusted & ~BIT(n); publish_view(newest + 1) } \
-    :: d_step { HAS(dead & trusted, n) -> trusted = trusted & ~BIT(n); publish_view(newest + 1) } \
+    :: d_step { FAILURES > 0 && HAS(dead & trusted, n) -> trusted = trusted & ~BIT(n); publish_view(newest + 1) } \
     :: d_step { HAS(dead & ~trusted & ~gone, n) -> gone = gone | BIT(n); holding = holding & ~BIT(n) } \
     :: d_step { returns < RETURNS && ALIVE(n) && !HAS(trusted, n) -> returns++; trusted = trusted | BIT(n); publish_view(newest + 1) }
 
@@ -135,6 +154,47 @@ end:
 #endif
     od
 }
+
+#if DETOURS + SLOW_DETOURS > 0
+/* The keepers are then the first that are left without `skipped`, and never fewer than usual. */
+inline take_detour(n, skipped) {
+    newest++;
+    j = 0;
+    for (i : 0 .. NODES - 1) {
+        if
+        :: HAS(trusted, i) && i != skipped && j < KEEPERS -> keepers[newest] = keepers[newest] | BIT(i); j++
+        :: else
+        fi
+    }
+    j = 0;
+    learn(n, newest)
+}
+
+#define COUNT(set) (((set) & 1) + ((set) >> 1 & 1) + ((set) >> 2 & 1) + ((set) >> 3 & 1))
+#define MAY_SKIP(n, k) (HAS(wanting, n) && n != k && seen[n] >= newest_view && HAS(keepers[seen[n]], k) && COUNT(trusted) > KEEPERS)
+#define MISTAKE(n, k) :: d_step { mistakes < DETOURS && MAY_SKIP(n, k) && !is_slow -> mistakes++; take_detour(n, k) }
+/* All who choose the same keepers from the same view choose the same detour. */
+#define AVOID(n) :: d_step { is_slow && MAY_SKIP(n, SLOW) -> \
+    if :: HAS(keepers[newest], SLOW) -> take_detour(n, SLOW) :: else -> learn(n, newest) fi }
+
+proctype Detours() {
+    byte mistakes;
+    bool is_slow;
+end:
+    do
+    MISTAKE(NODES - 1, 0)
+    MISTAKE(NODES - 1, 1)
+    MISTAKE(NODES - 2, 0)
+#ifdef SLOW
+    :: d_step { !is_slow -> is_slow = true; die(SLOW) }
+#ifndef NO_DETOUR
+    AVOID(NODES - 1)
+    AVOID(NODES - 2)
+#endif
+#endif
+    od
+}
+#endif
 
 proctype Network(byte epoch) {
     byte n;
@@ -167,10 +227,15 @@ end:
     od
 }
 
+/* A request goes to the first keeper that its node knows of. Every node hears of views in the end, but not of detours. */
+#define ITS_FIRST(n) LOWEST(keepers[seen[n]])
+#define ASKS(n) (HAS(wanting, n) && ITS_FIRST(n) != NOBODY && ALIVE(ITS_FIRST(n)))
+#define TURNS_TO_ME(n) (DETOURS + SLOW_DETOURS == 0 || ITS_FIRST(n) == me)
+
 /* The first keeper may grant to n: the table lists nobody else who has not let go, or gone. */
 #define LISTED listed[AT(me, deciding[me])]
 #define IS_FREE (LISTED == NOBODY || HAS(gone, LISTED) || ALIVE(LISTED) && !HAS(wanting | holding, LISTED))
-#define MAY_GRANT(n) (ALIVE(me) && deciding[me] != 0 && grantee[deciding[me]] == NOBODY && (HAS(wanting, n) || HAS(dead & trusted & WANTING, n) && LISTED != n) \
+#define MAY_GRANT(n) (ALIVE(me) && deciding[me] != 0 && grantee[deciding[me]] == NOBODY && (HAS(wanting, n) && TURNS_TO_ME(n) || HAS(dead & trusted & WANTING, n) && LISTED != n) \
     && (IS_FREE || LISTED == n && ALIVE(n) && deciding[me] >= floor[n] && !IS_BROKEN))
 #define SECOND AFTER(keepers[deciding[me]], me)
 #define THIRD AFTER(keepers[deciding[me]], SECOND)
@@ -188,10 +253,26 @@ inline grant(n) {
     && (copy[AT(n, deciding[me])] == SEALED || floor[n] > deciding[me] && HAS(wanting, n)))
 #define OUTDATED(n) d_step { COMPLAINS(n) -> seal(me, deciding[me]); learn(me, seen[n]) }
 
+/* Keeper n gets a grant from a first keeper that has not heard of a detour, and says so. */
+#define WARNS(n) (ALIVE(me) && deciding[me] != 0 && n != NOBODY && ALIVE(n) && seen[n] > seen[me])
+
 proctype Node(byte me) {
 end:
     do
-    :: d_step { ALIVE(me) && seen[me] < newest -> learn(me, newest) }
+    :: d_step { ALIVE(me) && seen[me] < newest_view -> learn(me, newest_view) }
+#if DETOURS + SLOW_DETOURS > 0
+#ifndef NO_PREFIX
+    :: d_step { ASKS(me) && seen[ITS_FIRST(me)] < seen[me] -> j = ITS_FIRST(me); learn(j, seen[me]); j = 0 }
+#endif
+#ifndef NO_REDIRECT
+    :: d_step { ASKS(me) && seen[ITS_FIRST(me)] > seen[me] -> j = seen[ITS_FIRST(me)]; learn(me, j); j = 0 }
+#endif
+#ifndef NO_WARNING
+    :: d_step { WARNS(SECOND) -> j = seen[SECOND]; learn(me, j); j = 0 }
+    :: d_step { WARNS(THIRD) -> j = seen[THIRD]; learn(me, j); j = 0 }
+#endif
+    :: d_step { ALIVE(me) && IS_FIRST(me) && deciding[me] == 0 && recorded > seen[me] -> learn(me, recorded) }
+#endif
     :: d_step { ALIVE(me) && HAS(holding, me) -> holding = holding & ~BIT(me) }
     :: d_step { MAY_GRANT(0) -> grant(0) }
     :: d_step { MAY_GRANT(1) -> grant(1) }
@@ -293,6 +374,9 @@ init {
             deciding[0] = 1
         };
         run Failures();
+#if DETOURS + SLOW_DETOURS > 0
+        run Detours();
+#endif
         for (n : 1 .. VIEWS - 1) { run Network(n) }
         for (n : 0 .. NODES - 1) { run Node(n); run Takeover(n) }
     }
