@@ -96,16 +96,29 @@ fn pass_a_silent_owner(walks: &str, stat: &str) {
 
 #[test]
 fn nor_does_it_wait_for_a_node_that_has_only_just_changed_that_directory() {
-    allmend_env::known_race("a-walk-waits-for-a-silent-owner", "the read has waited", || {
-        let farm = Farm::new(2);
+    // In the second, node 2 has never been there.
+    for (nodes, walker) in [(2, 1), (4, 2)] {
+        let farm = Farm::new(nodes);
         farm.shell("mkdir -p 1/proj/old; touch 1/proj/old/file; touch 0/proj/new");
         farm.node(0).pause();
         let began = std::time::Instant::now();
-        std::fs::read(farm.path(1, "proj/old/file")).unwrap();
+        std::fs::read(farm.path(walker, "proj/old/file")).unwrap();
         let waited = began.elapsed();
         farm.node(0).kill();
         farm.mount(0);
         farm.finish();
         assert!(waited.as_secs() < 1, "the read has waited for {waited:?}");
-    });
+    }
+}
+
+#[test]
+fn a_walk_through_a_silent_nodes_directory_obeys_that_nodes_last_chmod() {
+    let farm = Farm::new(2);
+    let read = "setpriv --reuid 7000 --regid 7000 --clear-groups cat /proc/self/fd/3/proj/old/file 3<1";
+    farm.shell(&format!("mkdir -p 1/proj/old; touch 1/proj/old/file; {read}; chmod 700 0/proj"));
+    farm.node(0).pause();
+    farm.shell(&format!("if {read}; then exit 1; fi"));
+    farm.node(0).kill();
+    farm.mount(0);
+    farm.finish();
 }

@@ -152,7 +152,9 @@ fn silent_callers_are_turned_out_oldest_first_and_leave_room_for_a_whole_cluster
 fn a_large_cluster_closes_idle_connections_and_loses_no_message_by_that() {
     simulate(1, async || {
         const SIZE: usize = 140;
-        let farm = Farm::start(SIZE as _, SIZE as _).await;
+        let farm = Farm::format(SIZE as _).await;
+        farm.chatter.set(None);
+        farm.mount_all(0..SIZE).await;
         let (from, arrived) = (farm.node(0), Rc::new(Cell::new(0)));
         let others = Vec::from_iter((1..SIZE).map(|index| farm.node(index)));
         for other in &others {

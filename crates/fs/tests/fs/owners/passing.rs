@@ -1,5 +1,7 @@
 //! A path leads through a silent holder's directory to a file that it never touched, and never to a wrong one.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
@@ -45,6 +47,12 @@ impl Scene {
         Some(timeout(SOON, look).await.ok()?.map(|entry| entry.file))
     }
 
+    /// Lets the lookups that have had to wait end.
+    async fn end(&self, rig: &Rig) {
+        rig.kill(&self.holder);
+        sleep(Duration::from_secs(10)).await;
+    }
+
     async fn mode(&self) -> Option<u32> {
         let dir = self.dir;
         Some(self.walker.run(async move |fs| fs.permissions_in_passing(dir).await).await?.mode & 0o777)
@@ -67,7 +75,7 @@ fn an_untouched_file_is_found_within_50_ms_whether_the_holder_is_paused_without_
             assert!(since.elapsed() < Duration::from_millis(50));
             // These may be among the changes that are not durable.
             assert_eq!(scene.look_up("absent").await, None);
-            rig.kill(&scene.holder);
+            scene.end(rig).await;
         });
     }
 }
@@ -90,27 +98,31 @@ fn a_name_that_the_holder_has_taken_away_is_not_found_whether_or_not_that_is_dur
             if is_handed_on {
                 assert_eq!(scene.look_up("old").await, Some(Some(file)), "only its journal has this name");
             }
-            rig.kill(&scene.holder);
+            scene.end(rig).await;
         });
     }
 }
 
+/// The first look finds the old name. To fetch the file's lock makes the rename durable.
 #[test]
-fn a_name_that_goes_between_the_two_looks_is_not_found() {
+fn nor_is_it_if_the_holder_is_only_slow_and_gives_up_the_file() {
     on_volume(256 * MIB, async |rig| {
         let scene = held_directory(rig, 3).await;
-        let (dir, holder) = (scene.dir, scene.holder.clone());
-        let trap = Trap::set("fs.passing.before_lock", Fault::Delay(Duration::from_millis(30)));
-        holder.host.pause();
-        let look = scene.walker.run(async move |fs| find(fs, dir, "texture1").await);
-        trap.sprung().await;
+        let (dir, Scene { holder, walker, .. }) = (scene.dir, &scene);
         let rename =
             holder.run(async move |fs| fs.rename(dir, b"texture1", dir, b"old", Rename::NoReplace).await);
-        let trap = Trap::set("fs.handoff.before_write_back", Fault::Delay(Duration::from_millis(100)));
-        holder.host.resume();
         rename.await.unwrap();
-        assert!(trap.is_sprung());
-        assert_eq!(look.await, None);
+        sim::set_link_delay(holder.host, walker.host, Duration::from_millis(100));
+        let has_found_old_name = Rc::new(Cell::new(false));
+        let (note, is_first) = (has_found_old_name.clone(), Cell::new(true));
+        sim::on_failpoint(move |_, name| {
+            note.update(|it| it || name == "fs.passing.before_lock");
+            // The directory is the first to be recalled.
+            let is_directory = name == "locks.handoff.before_surrender" && is_first.take();
+            is_directory.then_some(Fault::Delay(SOON / 2))
+        });
+        assert_eq!(walker.run(async move |fs| find(fs, dir, "texture1").await).await, None);
+        assert!(has_found_old_name.get());
     });
 }
 
