@@ -44,6 +44,7 @@ pub enum Feature {
     /// A ledger lists blocks that the disk will not write, which no file or pool may have again.
     RetiredBlocks,
     /// The view states each member's [`Traits`](crate::Traits), and a partition's keepers may change within one view.
+    /// Nodes also take it to mean that every member speaks protocol 10.
     Racks,
     /// A heartbeat may state how soon its writer is to be fenced, and report on a sample of the members in a survey.
     EarlyFences,
@@ -103,9 +104,12 @@ impl Feature {
             Self::Quotas => {
                 ("quotas", 16, 10, "`allmend quota set` can limit the space and the files of a tree")
             }
-            Self::Racks => {
-                ("racks", 13, 10, "a node or a rack that falls silent holds up no file that it never touched")
-            }
+            Self::Racks => (
+                "racks",
+                13,
+                10,
+                "a silent node or rack holds up no file that it never touched; fewer calls ask every node",
+            ),
             Self::EarlyFences => (
                 "early-fences",
                 12,
