@@ -99,6 +99,10 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [watching](decisions/watching.md): `allmend top` visits the nodes' own ports, and takes no slot.
 - [bench-driver](decisions/bench-driver.md): a load that charges a stall fully, and does not spread it.
 - [bench-realism](decisions/bench-realism.md): ordinary users, warm caches, jobs that wait, freshness between machines, and waits counted in a row.
+- [detours](decisions/detours.md): passing over a slow keeper without a view, and keepers from different racks.
+- [passing-a-silent-holder](decisions/passing-a-silent-holder.md): a walk reads a silent node's directory from its journal.
+- [broadcasts](decisions/broadcasts.md): `statfs`, moves and freed files without asking every node, and why a file's `chown` still tells all.
+- [successors-locks](decisions/successors-locks.md): trustees through an upgrade, and orphans that are spared after a fence.
 - [scale](decisions/scale.md): what grew with machines, nodes, files and age.
 - [idle-cost](decisions/idle-cost.md): what an idle node wakes for, and why its disk commands stay.
 

@@ -1,6 +1,6 @@
 # A walk waited for the silent owner of a directory on its way
 
-**Open for a path that the node has not been using, and in part on an ordinary user's mount.**
+**Open in part on an ordinary user's mount, and for two such directories in a row.**
 
 ## How it showed
 
@@ -24,12 +24,13 @@ What is known of a directory is now used until its lock has come, even if its ow
 
 A node knows a directory's permissions without its lock only if an owner has described it. So a walk still waits if the silent node took the directory for a change, and this node has not been through it since.
 That node's journal may hold a `chmod`, so nobody can answer before the replay. To know otherwise, every reader of every directory would have to take the access lock too. That was not built.
+It was wrong that nobody can answer: [the journal can be read](../decisions/passing-a-silent-holder.md) before it is replayed, and now is.
 
 The path of a `stat` does not show whether a directory is its end: a symbolic link outside the mount can lead there under any name. So without the stack, a `stat` waits.
 
 ## Test
 
-`tests/recovery/walking.rs`, where `nor_does_it_wait_for_a_node_that_has_only_just_changed_that_directory` is expected to fail.
+`tests/recovery/walking.rs`, and `crates/fs/tests/fs/owners/passing.rs`.
 One test there covers its callers' stacks, as they are hidden from an ordinary user's node.
 Their set-up waits until the owner has answered five questions in a row. Those once came from the walks. Since [a check of a hot directory asks nothing](failed-call-of-a-dead-node-can-land-late.md),
 it waited in vain, before any node was paused. A `stat` before each walk now asks them.

@@ -1,6 +1,6 @@
 # Three dead keepers hold up locks that they never held
 
-**Open.**
+**Open.** With [`--rack`](../decisions/detours.md#racks) the loss of one rack no longer causes it.
 
 ## How it showed
 

@@ -1,0 +1,45 @@
+# Calls that asked every node
+
+## The problem
+
+At 1,024 nodes a directory's rename took 2,052 messages, and one `df` on each node connected every pair. The floor is a question to somebody who knows, and its answer.
+
+## What each costs now
+
+Messages of all nodes, on 24 simulated ones at rest (`crates/fs/tests/fs/bystanders.rs`). The first column follows from the old code, and grows with the nodes. The second does not.
+
+| | before | now | how |
+|---|--:|--:|---|
+| `statfs` | 46 | 2 | The first member adds up for all. A node that has been quiet for a second tells it its totals, and says when they next change. |
+| the news of a directory's move, one other node present | 92 | 16 | The keepers say who has the directory pinned as present. |
+| a directory's `chown`, the same | 46 and its locks | 16 with its locks | The same. |
+| `stat` of a freed file | 46 | 4 | The first keeper remembers who last gave the lock up after an exclusive grant. If that node does not know, all are asked. |
+| a file's `chown` | 46 for each file | about 50 for all files in 50 ms | **Still reaches every node,** through the first member. |
+
+While all nodes are writing, the first member still asks each of them, at most ten times a second and only while somebody calls `statfs`. To have them report unasked would cost it 10,000 messages a second at 1,024 nodes, for a call that may never come.
+
+## A move: what the broadcast had covered
+
+A node registers as present in the background, and until then the broadcast told it anyway. Now it looks for itself once it is registered (`fuse/src/calls/catching_up.rs`). In 2,500 seeds with a kernel that found 266 moves.
+Earlier releases do not look, so all are still told until the feature `racks` is on.
+
+The question to the keepers must not be answered from a table that a [detour](detours.md) has replaced. So it goes to all three, which makes 6 messages of the 8 for each piece of news.
+
+A mover also tells of its intention, in case it dies before it can say more. A node that registers between that and the move hears neither. So after any death a node looks again at the last 1,024 directories that it met in the 5 s before.
+That leaves a rename which waited longer than 5 s, and whose node died just as it ended. An exact rule needs the registrant to ask who is moving the directory, which would more than double the cost of meeting one.
+
+## A file's `chown`: not solved
+
+The news is for a program that holds the file by `O_PATH`, of which its node hears nothing. Any node whose kernel still has the inode may have one. On paper:
+
+| Option | Why not |
+|---|---|
+| Tell only those who hold or pin the lock. | It misses a node that lost the lock earlier, and so brings a fixed bug back. |
+| Keep a weak pin for as long as the kernel has the inode. | Exact. But it adds a lazy release to every recalled file, and the tables would grow with the kernels' caches. That burdens every call for a rare one. |
+| Pin one key for each run of 64 files. | About a tenth more lock traffic in `farm`, for the same rare call. |
+| Pin one of a few hundred keys at the first loss of a lock. | Cheap, and it looks good in a small test. On a working farm every node soon has them all. |
+
+## Idle connections
+
+Above 128 members, a connection without a message for 30 to 40 s is closed, unless the two watch each other. The other end does not call again if it too has found the link idle. That needs no new frame: the link's numbering outlives its connections.
+In the test a node goes from 139 connections to at most 8. Smaller clusters keep theirs, since a first message would pay a handshake. A busy node still reaches most others as keepers, so this bounds nothing under load.
