@@ -87,7 +87,7 @@ impl Fs {
     }
 
     /// The outcome of the `usual` way to read `dir`, or else what can be found `in_passing`.
-    pub(super) async fn or_in_passing<T>(
+    pub(crate) async fn or_in_passing<T>(
         &self,
         dir: FileId,
         usual: impl Future<Output = Result<T>>,

@@ -88,10 +88,7 @@ impl Adapter {
         if !self.cache.kernel.is_checking(thread).await || !self.may_go_by_rights(inode, thread).await {
             return None;
         }
-        match self.fs.remembered_permissions(inode.file.id) {
-            None => self.fs.permissions_in_passing(inode.file.id).await,
-            remembered => remembered,
-        }
+        self.fs.permissions(inode.file.id).await.ok()
     }
 
     /// [`Self::rights_for_check`], if `thread` is known to be checking.

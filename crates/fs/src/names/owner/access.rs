@@ -109,7 +109,12 @@ impl Fs {
         match at_once.or_else(|| self.remembered_permissions(file)) {
             Some(permissions) => Ok(permissions),
             None if !file.is_directory() => Box::pin(self.permissions_of_file(file)).await,
-            None => Ok(Box::pin(self.describe_directory(file)).await?.description.permissions.clone()),
+            None => {
+                let described =
+                    async { Ok(self.describe_directory(file).await?.description.permissions.clone()) };
+                let in_passing = async || self.permissions_in_passing(file).await;
+                Box::pin(self.or_in_passing(file, described, in_passing)).await
+            }
         }
     }
 
