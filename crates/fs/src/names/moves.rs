@@ -88,6 +88,13 @@ impl Fs {
         version: u16,
         tell: impl AsyncFn(NodeId) -> bool,
     ) -> bool {
+        let tell = async |node| {
+            tokio::select! {
+                biased;
+                has_heard = tell(node) => has_heard,
+                () = self.proves_older(node, version) => true,
+            }
+        };
         // Every kernel has the root.
         if self.cluster.has_feature(Feature::Racks) && dir != self.root() {
             if self.locks.is_unheard_of(Lock::File(dir).key()) {
@@ -98,9 +105,7 @@ impl Fs {
                 let is_other =
                     |it: &NodeId| *it != self.cluster.me() && self.cluster.view().standing(*it).is_some();
                 present.extend(dir.creator().filter(|it| is_other(it) && !present.contains(it)));
-                return !join_all(present.into_iter().map(async |node| tell(node).await))
-                    .await
-                    .contains(&false);
+                return !join_all(present.into_iter().map(tell)).await.contains(&false);
             }
         }
         self.tell_everybody(dir, version, tell).await
@@ -125,7 +130,6 @@ impl Fs {
             tokio::select! {
                 biased;
                 has_heard = tell(node) => has_heard,
-                () = self.proves_older(node, version) => true,
                 false = is_present(node) => true,
             }
         };
