@@ -52,6 +52,12 @@ pub trait Kernel {
         false
     }
 
+    /// Whether names and long timeouts are given only to what has been quiet for a while. That only spares work, so a
+    /// simulation does without it, to meet more of them.
+    fn awaits_quiet(&self) -> bool {
+        true
+    }
+
     /// Starts to do that to each of `inodes`. False if the mount is out of reach.
     fn expire_names(&self, _inodes: Vec<NodeId>) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })

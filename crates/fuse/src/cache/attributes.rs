@@ -7,13 +7,16 @@
 //! 1. While an earlier timeout may be running, the kernel is made to discard the reply. The `stat` that asked
 //!    still gets the truth, since `fuse_do_getattr` fills it in from the reply itself.
 //! 2. Then the new attributes are stored, without a timeout.
-//! 3. Once they have stood for a while they get one, in a reply that changes nothing.
+//! 3. Once they are known to be stored they get one, in a reply that changes nothing.
+//!
+//! The reply that makes an inode needs no steps, since no thread can reach that before its dentry has it (`fuse_lookup`). But a
+//! notification can, and would leave it without a mode and an owner, so it waits for that reply's receipt.
 //!
 //! The kernel checks permissions by the mode and the owner that it has stored. A change of those waits out the
 //! earlier timeout instead of step 1, and is stored as `rights` describes. That is why timeouts are short, but
 //! for those of quiet directories (`gates`).
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -24,7 +27,7 @@ use allmend_fs::{Attr, Entry, Permissions};
 use rustix::io::Errno;
 
 use super::inodes::{File, Inode};
-use super::receipts::WAIT_MAX;
+use super::receipts::{Receipts, WAIT_MAX};
 use super::rights::{StoredRights, rights_in};
 use super::{Cache, count};
 use crate::protocol::abi;
@@ -55,6 +58,11 @@ pub struct Attributes {
     settled_from: Cell<Option<Instant>>,
     /// Since when no reply has changed `told`.
     told_since: Cell<Instant>,
+    /// Whether no reply has named the inode yet, and whether the only timeout so far has come with the first and with `told`.
+    is_new: Cell<bool>,
+    has_first_timeout: Cell<bool>,
+    /// If that had a timeout, the replies from which the kernel may be making the inode. It throws some away.
+    makers: RefCell<Option<Rc<Receipts>>>,
     /// The thread whose next request about this inode shows that `told` has been stored.
     stored_by: Cell<Option<u32>>,
     pub rights: StoredRights,
@@ -85,6 +93,9 @@ impl Attributes {
             // Another thread can find the new inode before it has its mode and its owner.
             settled_from: None.into(),
             told_since: now().into(),
+            is_new: false.into(),
+            has_first_timeout: false.into(),
+            makers: None.into(),
             stored_by: None.into(),
             rights: StoredRights::default(),
             timeout_end: Instant::ZERO.into(),
@@ -97,6 +108,11 @@ impl Attributes {
             expired_at: Instant::ZERO.into(),
             uncrossed: None.into(),
         }
+    }
+
+    /// The same for one that a lookup has found, and that no reply has named.
+    pub fn found(attr: abi::Attr) -> Self {
+        Self { is_new: true.into(), ..Self::new(attr) }
     }
 
     pub fn told(&self) -> abi::Attr {
@@ -127,8 +143,9 @@ impl Attributes {
         self.told_since.get().elapsed() >= time
     }
 
-    /// A request of `thread` names this inode, so it has acted on its last reply.
+    /// A request of `thread` names this inode, so that is made, and the thread has acted on its last reply.
     pub fn heard_from(&self, thread: u32) {
+        self.makers.take();
         if self.stored_by.get() == Some(thread) {
             self.settled_from.set(Some(Instant::ZERO));
         }
@@ -165,6 +182,7 @@ impl Attributes {
     pub(super) fn unsettle(&self) {
         self.settled_from.set(None);
         self.stored_by.take();
+        self.has_first_timeout.set(false);
     }
 
     pub(super) fn expiries(&self) -> u64 {
@@ -224,7 +242,12 @@ impl Cache {
         }
     }
 
-    /// The same for a check of permissions, which needs only these `rights`. The rest is as it was last told.
+    /// Notes that the reply to a `LOOKUP` is about to name `inode`.
+    pub fn note_found(&self, inode: &Inode, thread: u32) {
+        inode.attributes.makers.borrow().iter().for_each(|makers| makers.add(self.receipts.expect(thread)));
+    }
+
+    /// [`Cache::tell`] for a check of permissions, which needs only these `rights`. The rest is as it was last told.
     pub async fn tell_rights(
         &self,
         inode: &Inode,
@@ -273,6 +296,7 @@ impl Cache {
         is_getattr: bool,
     ) -> (abi::Attr, Timeout) {
         let state = &inode.attributes;
+        let is_new = state.is_new.take();
         let is_regular = new.mode & libc::S_IFMT == libc::S_IFREG;
         let would_resize = || is_regular && inode.is_size_in_use() && !inode.size.is_exactly(new.size);
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
@@ -288,7 +312,9 @@ impl Cache {
             return (new, self.grant(inode, valid_until, thread, is_getattr));
         }
         let must_be_stored = state.rights.are_behind.get();
-        if would_resize() || !must_be_stored && inode.timeout_may_be_running() {
+        // To discard a repetition of the first reply could cross that, and leave the inode without a mode.
+        let would_tear = inode.timeout_may_be_running() && !state.has_first_timeout.get();
+        if would_resize() || !must_be_stored && would_tear {
             return self.discard(inode, new, thread);
         }
         if must_be_stored {
@@ -312,11 +338,17 @@ impl Cache {
             state.stored_by.set(Some(thread));
         }
         self.offer(inode, new, thread);
-        (new, Timeout::NONE)
+        if !is_new || !self.kernel.can_expire_names() {
+            return (new, Timeout::NONE);
+        }
+        state.makers.replace(Some(Rc::default()));
+        state.has_first_timeout.set(true);
+        (new, self.grant(inode, valid_until, thread, false))
     }
 
     /// For a reply that the kernel is to show to its caller, and not to store.
     pub fn discard(&self, inode: &Inode, attr: abi::Attr, thread: u32) -> (abi::Attr, Timeout) {
+        inode.attributes.is_new.set(false);
         // If the kernel has just dropped the inode, it makes a new one from these.
         inode.size.mention(attr.size);
         if !self.try_expire(inode) {
@@ -434,6 +466,10 @@ impl Cache {
         let (ask_thread, pace) = (now() + WAIT_MAX, Pace::default());
         for inode in file.inodes() {
             pace.step().await;
+            let makers = inode.attributes.makers.borrow().clone();
+            if let Some(makers) = makers.filter(|it| !it.are_in() && inode.attributes.needs_expiry()) {
+                Box::pin(makers.wait(&*self.kernel)).await;
+            }
             // If the kernel has no such inode, then either it is about to say that it has forgotten it, or it has
             // yet to act on the reply that names it. Only asking again can tell.
             let mut has_run = false;
@@ -459,6 +495,10 @@ impl Cache {
         let is_expired = self.kernel.expire_attributes(inode.id);
         if is_expired {
             inode.attributes.expired();
+            if inode.attributes.makers.borrow().as_ref().is_some_and(|makers| !makers.are_in()) {
+                inode.attributes.rights.are_behind.set(true);
+                self.doubt_names_of(&inode.file, |it| it.id == inode.id);
+            }
         }
         is_expired
     }

@@ -92,7 +92,8 @@ impl Cache {
         if gate.is_ending() || dir.has_doubted_names() && !planted(Bug::GateOpensInDoubt) {
             return Timeout::NONE;
         }
-        let is_quiet = dir.attributes.has_stood_for(if gate.was_long.get() { QUIET_AGAIN } else { QUIET });
+        let quiet = if gate.was_long.get() { QUIET_AGAIN } else { QUIET };
+        let is_quiet = dir.attributes.has_stood_for(quiet) || !self.kernel.awaits_quiet();
         let is_long = is_getattr && is_quiet && self.kernel.can_expire_names() && self.post(dir);
         let length = if is_long { valid_until.saturating_duration_since(now()) } else { MOMENT - rounding };
         gate.is_long.update(|was| was || is_long);

@@ -132,6 +132,7 @@ impl Adapter {
             None => self.cache.tell_nothing(&inode, thread),
             Some(attr) => self.cache.tell_found(&inode, attr, thread).await,
         };
+        self.cache.note_found(&inode, thread);
         if entry.kind == FileKind::Directory {
             self.note_directory(&inode, origin, (parent, name), thread);
         }
@@ -411,8 +412,9 @@ impl Adapter {
             inodes.repeat(&inode);
             return inode;
         }
-        let attributes =
-            found.attr.map_or_else(|| placeholder(found, uid, gid), |attr| Attributes::new(to_wire(&attr)));
+        // If the name has had another inode, the kernel throws this reply away and asks again.
+        let new = if inodes.called(name).is_some() { Attributes::new } else { Attributes::found };
+        let attributes = found.attr.map_or_else(|| placeholder(found, uid, gid), |attr| new(to_wire(&attr)));
         let inode = inodes.add(found.file, attributes);
         inode.is_private.set(is_private);
         if !is_private {

@@ -49,13 +49,15 @@ impl Adapter {
         (inode, found): (&Inode, &Entry),
         request: &Request,
     ) -> Option<Timeout> {
-        let state = &inode.attributes;
+        let (state, is_eager) = (&inode.attributes, !self.cache.kernel.awaits_quiet());
         let is_wanted = match found.kind {
             FileKind::Directory => {
                 state.no_timeout_until.get() <= now()
                     && !inode.file.any_inode(|it| self.following.is_followed(it))
             }
-            FileKind::Regular => !state.is_placeholder && found.attr.as_ref().is_some_and(|it| !is_fresh(it)),
+            FileKind::Regular => {
+                !state.is_placeholder && found.attr.as_ref().is_some_and(|it| is_eager || !is_fresh(it))
+            }
             // The lookup of a link is all that tells of it (`Sightings::links`), and a FIFO can have several dentries.
             _ => false,
         };
@@ -67,7 +69,7 @@ impl Adapter {
             (it.mode, it.uid, it.gid) == (told.mode, told.uid, told.gid)
         };
         let has_lock = match found.attr {
-            Some(attr) if now() < attr.valid_until => inode.trust.is_off_probation(),
+            Some(attr) if now() < attr.valid_until => inode.trust.is_off_probation() || is_eager,
             _ => self.fs.remembered_permissions(found.file).is_some_and(is_told),
         };
         let is_true = || now() < found.valid_until || self.fs.vouches_for(dir.file.id, &name.1, found.file);

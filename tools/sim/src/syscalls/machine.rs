@@ -42,6 +42,7 @@ pub struct Machine {
     own_stats: RefCell<BTreeSet<u32>>,
     /// The directories that the watchdog knows of.
     gates: RefCell<Vec<Weak<NodeId>>>,
+    awaits_quiet: bool,
 }
 
 impl Machine {
@@ -67,6 +68,7 @@ impl Machine {
             own_threads: RefCell::default(),
             own_stats: RefCell::default(),
             gates: RefCell::default(),
+            awaits_quiet: one_in(3),
         });
         let device = machine.device.clone();
         env::at_process_exit(move || device.abort());
@@ -252,6 +254,10 @@ impl allmend_fuse::Kernel for Machine {
 
     fn can_expire_names(&self) -> bool {
         true
+    }
+
+    fn awaits_quiet(&self) -> bool {
+        self.awaits_quiet
     }
 
     fn expire_names(&self, inodes: Vec<NodeId>) -> LocalBoxFuture<'static, bool> {
