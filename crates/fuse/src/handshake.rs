@@ -27,8 +27,11 @@ const REQUIRED: u64 = feature::ASYNC_READ
     | feature::MAX_PAGES
     | feature::HANDLE_KILLPRIV_V2;
 const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::CACHE_SYMLINKS;
-const WANTED: u64 =
-    IN_OLDEST_KERNEL | feature::INIT_EXT | feature::DIRECT_IO_ALLOW_MMAP | feature::HAS_SYNCFS;
+const WANTED: u64 = IN_OLDEST_KERNEL
+    | feature::INIT_EXT
+    | feature::HAS_EXPIRE_ONLY
+    | feature::DIRECT_IO_ALLOW_MMAP
+    | feature::HAS_SYNCFS;
 
 /// How many pages a request can have, unless `fs.fuse.max_pages_limit` says otherwise, which came with Linux 6.13.
 const DEFAULT_PAGES_LIMIT: u16 = 256;
@@ -39,6 +42,8 @@ const SEGMENTS_MAX: u16 = 1024;
 /// How the kernel differs from Linux 5.14.
 #[derive(Clone, Copy, Debug)]
 pub struct Features {
+    /// Whether a notification can end a dentry's timeout without dropping it.
+    pub expires_dentries: bool,
     /// Whether a descriptor that bypasses the page cache can be mapped shared.
     pub maps_direct_files: bool,
     /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
@@ -59,6 +64,7 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
     let (answer, features, minor) = agree(&mut request, oldest_kernel, pages)?;
     kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
     Ok(Features {
+        expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
         drops_after_write_back: minor >= 44,
         rereads_from_start: (40..46).contains(&minor),

@@ -41,6 +41,13 @@ pub trait Kernel {
     /// dropped. The result is false if the kernel had nothing by that name.
     fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool>;
 
+    /// Starts a [`Notification::ExpireDentry`] for each of these `names` in `dir`.
+    fn expire_dentries(&self, dir: NodeId, names: Vec<Bytes>) -> LocalBoxFuture<'static, ()> {
+        let sent =
+            Vec::from_iter(names.into_iter().map(|name| self.notify(Notification::ExpireDentry(dir, name))));
+        Box::pin(async { drop(futures::future::join_all(sent).await) })
+    }
+
     /// By how much a timeout may be outlasted. The kernel rounds it up to whole ticks, and honours it through the last one.
     fn timeout_rounding(&self) -> std::time::Duration {
         std::time::Duration::from_millis(20)

@@ -106,6 +106,8 @@ bugs! {
     NameOutlivesLease = "name-outlives-lease",
     /// Go on trusting the name of an owned directory whose access lock has gone.
     NameOutlivesAccess = "name-outlives-access",
+    /// Go on taking a name for absent when its directory's lock has gone.
+    AbsenceOutlivesChange = "absence-outlives-change",
     /// Let a timeout in the kernel run past the end of the lease.
     TimeoutOutlastsLease = "timeout-outlasts-lease",
     /// Hold nothing open for a call on its second try.

@@ -45,6 +45,8 @@ pub struct Gate {
     /// Whether a long timeout has been granted since the last change, and whether one has ever been ended.
     is_long: Cell<bool>,
     was_long: Cell<bool>,
+    /// The deadline of the last, and how often the attributes had been expired by then.
+    last_long: Cell<(Instant, u64)>,
     /// Held while the node ends one.
     ending: tokio::sync::Mutex<()>,
     /// Whether the node's own `stat` has been answered for that.
@@ -65,6 +67,15 @@ impl Gate {
     /// By how much its timeouts have started late at most, if that is known.
     pub(super) fn lateness(&self) -> Option<Duration> {
         Some(self.grants.in_since()?.saturating_duration_since(self.granted_at.get()))
+    }
+}
+
+impl Inode {
+    /// The deadline of a directory's long timeout, with a mark that tells it from any after a change. `None` once the directory
+    /// may have changed, or its lock have gone.
+    pub fn long_timeout(&self) -> Option<(Instant, u64)> {
+        let (gate, last @ (deadline, expiries)) = (self.gate(), self.gate().last_long.get());
+        (gate.is_long.get() && expiries == self.attributes.expiries() && now() < deadline).then_some(last)
     }
 }
 
@@ -96,7 +107,11 @@ impl Cache {
         let is_quiet = dir.attributes.has_stood_for(quiet) || !self.kernel.awaits_quiet();
         let is_long = is_getattr && is_quiet && self.kernel.can_expire_names() && self.post(dir);
         let length = if is_long { valid_until.saturating_duration_since(now()) } else { MOMENT - rounding };
-        gate.is_long.update(|was| was || is_long);
+        if is_long {
+            gate.is_long.set(true);
+            gate.last_long.set((valid_until, dir.attributes.expiries()));
+        }
+        dir.absences().drop_ended();
         gate.grants.add(self.receipts.expect(thread));
         gate.granted_at.set(now());
         dir.attributes.note_timeout(now() + length + rounding);

@@ -20,6 +20,7 @@ use allmend_fs::{Handle, Presence};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
+use super::absences::Absences;
 use super::attributes::Attributes;
 use super::exposure::Exposure;
 use super::gates::Gate;
@@ -42,8 +43,7 @@ pub struct Inode {
     pub size: Size,
     pub filled: Filled,
     pub trust: Trust,
-    /// Only a directory has these.
-    directory: Option<Box<(Gate, Names)>>,
+    directory: Option<Box<Directory>>,
     pub(super) exposure: RefCell<Option<Box<Exposure>>>,
     /// The open descriptors, and of those the ones that can write and the ones of running programs.
     pub opens: Cell<u32>,
@@ -70,6 +70,14 @@ pub struct Inode {
     lookups: Cell<u64>,
     /// What a successor will know of it.
     pub record: Option<InodeRecord>,
+}
+
+/// What only a directory's inode has.
+#[derive(Default)]
+struct Directory {
+    gate: Gate,
+    names: Names,
+    absences: Absences,
 }
 
 /// What all the inodes of one file share.
@@ -107,18 +115,26 @@ impl Inode {
         self.names.borrow().last() == Some(name)
     }
 
-    /// Of a directory.
+    fn directory(&self) -> &Directory {
+        self.directory.as_ref().expect("it is a directory")
+    }
+
     pub fn gate(&self) -> &Gate {
-        &self.directory.as_ref().expect("only a directory has a gate").0
+        &self.directory().gate
     }
 
-    /// The names in a directory.
+    /// The trusted names in a directory.
     pub fn entries(&self) -> &Names {
-        &self.directory.as_ref().expect("only a directory has entries").1
+        &self.directory().names
     }
 
+    pub fn absences(&self) -> &Absences {
+        &self.directory().absences
+    }
+
+    /// Whether it is a directory in which the kernel may trust a false name, or a false absence.
     pub fn has_doubted_names(&self) -> bool {
-        self.directory.as_ref().is_some_and(|it| it.1.are_in_doubt())
+        self.directory.as_ref().is_some_and(|it| it.names.are_in_doubt() || it.absences.are_in_doubt())
     }
 
     pub fn last_parent(&self) -> NodeId {

@@ -110,7 +110,7 @@ pub struct Names {
 }
 
 impl Names {
-    pub(super) fn are_in_doubt(&self) -> bool {
+    pub fn are_in_doubt(&self) -> bool {
         !self.doubted.borrow().is_empty()
     }
 
@@ -194,7 +194,12 @@ impl Cache {
         count(&self.doubts.count);
         count(&self.doubts.voids);
         let inodes = self.inodes.borrow().all();
-        inodes.iter().filter(|_| !planted(Bug::NameOutlivesLease)).for_each(|inode| drop(self.doubt(inode)));
+        for inode in inodes.iter().filter(|_| !planted(Bug::NameOutlivesLease)) {
+            self.doubt(inode);
+            if inode.file.id.is_directory() {
+                inode.absences().doubt();
+            }
+        }
     }
 
     /// The same for an inode that an earlier process has told the kernel of, perhaps in a reply that is `late`.

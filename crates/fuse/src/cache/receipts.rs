@@ -43,6 +43,11 @@ impl Receipt {
         self.due.get().is_some_and(|due| due <= now())
     }
 
+    /// By when it has come in, if it has.
+    pub fn in_since(&self) -> Option<Instant> {
+        self.due.get().filter(|_| self.is_in())
+    }
+
     pub async fn wait(&self, kernel: &dyn Kernel) {
         self.collect(kernel, true).await;
     }

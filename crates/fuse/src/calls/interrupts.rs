@@ -240,7 +240,8 @@ impl Adapter {
                 self.cache.doubt_names_of(&inode.file, |_| true);
             }
             if inode.file.id.is_directory() {
-                self.cache.try_expire(&inode);
+                self.cache.doubt_absences_in(&inode.file, |_| true);
+                inode.file.inodes().iter().for_each(|dir| _ = self.cache.try_expire(dir));
             }
         }
         let is_made = self.interrupts.made.borrow().contains(&waiting.header.unique);

@@ -87,7 +87,7 @@ impl Adapter {
         if let Some(dropped) = self.moves.dropped_by(thread, &name) {
             Box::pin(self.put_back(dropped, thread, is_ours)).await;
         }
-        let expected = self.expected_under(&name);
+        let (expected, open_before) = (self.expected_under(&name), parent.long_timeout());
         let told = self.tell_name(parent, &name, request).await;
         if matches!(told, Err(Errno::NOENT)) && self.recounts.are_due() {
             Box::pin(self.recount_before_link(thread)).await;
@@ -99,11 +99,16 @@ impl Adapter {
             let is_dead_end = !matches!(kind, Some(FileKind::Directory | FileKind::Symlink));
             self.retries.looked_up(request, &name, is_dead_end);
         }
+        let is_surely_absent = matches!(told, Err(Errno::NOENT))
+            && open_before.is_some_and(|(_, mark)| parent.long_timeout().is_some_and(|(_, now)| now == mark));
+        let absence = is_surely_absent.then(|| self.cache.trust_absence(parent, &name.1, thread)).flatten();
         self.sightings.note(thread, name, sighting);
         if let (Sighting::Shared(inode), Some(FileKind::Symlink)) = (sighting, kind) {
             self.file_of(inode).inspect(|link| self.sightings.note_link(thread, *link));
         }
-        told.map(|(entry, ..)| Reply::Entry(entry))
+        absence
+            .map_or(told.map(|(entry, ..)| entry), |timeout| Ok(Entry::absent_for(timeout)))
+            .map(Reply::Entry)
     }
 
     async fn tell_name(

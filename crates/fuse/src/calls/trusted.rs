@@ -1,10 +1,13 @@
 //! Deciding which names the kernel may trust, and allowing for the calls that have gone by one. See `cache/names.rs`.
 
 use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_env::{Bug, now, planted, reached, wall_clock};
+use allmend_env::{Bug, now, planted, reached, sleep, spawn, wall_clock};
 use allmend_format::inode::{FileKind, Time};
 use allmend_fs::{Attr, Entry, Permissions};
+use bytes::Bytes;
+use futures::{StreamExt, stream};
 use rustix::io::Errno;
 
 use super::sightings::Sighting;
@@ -15,6 +18,11 @@ use crate::protocol::request::Request;
 
 /// A file that has changed within so many seconds is likely to be renamed or changed again.
 const FRESH_SECONDS: i64 = 2;
+
+/// A notification that takes longer is probably waiting for its directory's lock.
+const BLOCKED_AFTER: Duration = Duration::from_millis(2);
+
+const CHECKS_AT_ONCE: usize = 32;
 
 /// Whether a file has changed lately. This compares two nodes' clocks, so it is good only for a guess.
 pub(super) fn is_fresh(attr: &Attr) -> bool {
@@ -31,7 +39,7 @@ impl Adapter {
             }
             if dir.has_doubted_names() && !planted(Bug::DoubtPassesGate) {
                 self.cache.kernel.note_waiter(request.header.thread);
-                Box::pin(self.cache.settle_names(dir)).await?;
+                Box::pin(self.settle(dir)).await?;
             }
             // A name whose lock goes from now on has been true during this call. One whose lock is found void need not have.
             let answer = self.attributes(dir, request).await;
@@ -39,6 +47,32 @@ impl Adapter {
                 return answer;
             }
         }
+    }
+
+    async fn settle(&self, dir: &Rc<Inode>) -> Result<(), Errno> {
+        if dir.entries().are_in_doubt() {
+            self.cache.settle_names(dir).await?;
+        }
+        if !dir.absences().are_in_doubt() {
+            return Ok(());
+        }
+        let (cache, settled) = (self.cache.clone(), dir.clone());
+        let settling = spawn(async move { cache.settle_absences(&settled).await });
+        // This very caller may have the lock that the notifications wait for. He may pass if the names are still absent.
+        let are_true = async {
+            sleep(BLOCKED_AFTER).await;
+            let is_absent =
+                async |name: Bytes| matches!(self.fs.resolve(dir.file.id, &name).await, Ok((None, _)));
+            let answers =
+                stream::iter(dir.absences().names()).map(is_absent).buffer_unordered(CHECKS_AT_ONCE);
+            answers.all(std::future::ready).await
+        };
+        tokio::select! {
+            biased;
+            () = settling => {}
+            true = are_true => reached("a caller passed a gate whose absences could not be expired"),
+        }
+        Ok(())
     }
 
     /// The timeout for the dentry, in a reply that gives `inode` for what a lookup has just `found`. No name may have been

@@ -74,6 +74,11 @@ impl Entry {
         Self { identity: [inode.0, 0], timeouts: [dentry, timeout], attributes }
     }
 
+    /// Says that there is no such name, which the kernel may take for true for this long.
+    pub fn absent_for(timeout: Timeout) -> Self {
+        Self { identity: [0, 0], timeouts: [timeout, Timeout::NONE], attributes: Attr::default() }
+    }
+
     /// Gives the dentry this `timeout`, if there is one.
     pub fn trusted_for(self, timeout: Option<Timeout>) -> Self {
         Self { timeouts: [timeout.unwrap_or(self.timeouts[0]), self.timeouts[1]], ..self }

@@ -153,6 +153,11 @@ impl Kernel for Device {
         self.notifier.start(notification).boxed_local()
     }
 
+    fn expire_dentries(&self, dir: NodeId, names: Vec<Bytes>) -> LocalBoxFuture<'static, ()> {
+        let notifications = names.into_iter().map(|name| Notification::ExpireDentry(dir, name));
+        self.notifier.start_all(notifications.collect()).boxed_local()
+    }
+
     fn timeout_rounding(&self) -> std::time::Duration {
         self.timeouts.rounding
     }

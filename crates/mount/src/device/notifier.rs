@@ -57,6 +57,17 @@ impl Notifier {
         async { sent.await.ok().flatten().expect("the kernel refused a notification") }
     }
 
+    /// The same for several, which share one thread.
+    pub fn start_all(&self, notifications: Vec<Notification>) -> impl Future<Output = ()> + use<> {
+        let device = self.device.clone();
+        let sent = NOTIFICATIONS.run(move || {
+            let send = || Some(notifications.iter().filter(|it| notify(&*device, it)).count());
+            // SAFETY: they use no other descriptor.
+            unsafe { apart(Some(&device), || Some(()), send) }
+        });
+        async { _ = sent.await.ok().flatten().expect("the kernel refused a notification") }
+    }
+
     /// See [`Kernel::has_yet_to_raise`](allmend_fuse::Kernel::has_yet_to_raise).
     pub fn has_yet_to_raise(&self, inode: NodeId) -> bool {
         let is_on_its_way =

@@ -135,6 +135,7 @@ fn play_on_kernel(drops_after_write_back: bool, scene: impl AsyncFnOnce(&Slow, &
     Sim::new(0).block_on(async {
         let (kernel, file) = (Rc::new(Slow::default()), |block| FileId::offline(BlockAddr(block)));
         let features = Features {
+            expires_dentries: true,
             maps_direct_files: true,
             drops_after_write_back,
             rereads_from_start: false,

@@ -64,6 +64,7 @@ impl Adapter {
                 self.lock_waits.end_all();
                 _ = timeout(POLL, succession.until(|| succession.working.get() == 0)).await;
             }
+            self.cache.end_absences().await;
             let (mut files, crowd) = (self.cache.inodes.borrow().all(), Crowd::default());
             files.retain(|it| {
                 !it.filled.is_empty() || !it.file.receipts.are_in() || !it.trust.receipts.are_in()
