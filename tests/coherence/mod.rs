@@ -5,6 +5,7 @@
 
 mod attributes;
 mod contents;
+mod gates;
 mod linking;
 mod mapping;
 mod moving;

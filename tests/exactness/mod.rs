@@ -21,7 +21,7 @@ mod one_inode;
 mod pins;
 mod privileges;
 mod rare_calls;
-mod rig;
+pub mod rig;
 mod rights;
 mod rings;
 mod saving;

@@ -204,7 +204,11 @@ impl Session {
                 // After `umount -f` nothing else keeps a `splice` from old pages and old ends.
                 gate.shut();
             }
-            if !was_mounted && adapter.has_open_files_with_pages() {
+            if !was_mounted {
+                let place = Arc::clone(&mountpoint);
+                _ = timeout(DROPPING_MAX, spawn_blocking(move || place.drop_root_acl())).await;
+            }
+            if !was_mounted && (adapter.has_open_files_with_pages() || adapter.has_open_directories()) {
                 let place = Arc::clone(&mountpoint);
                 if timeout(DROPPING_MAX, spawn_blocking(move || place.drop_last_pages())).await.is_err() {
                     adapter

@@ -138,7 +138,13 @@ async fn live(farm: &Rc<Farm>) {
     let all_are_idle = || {
         let mounts = farm.mounts.borrow();
         let living = || mounts.iter().filter(|mount| !mount.has_ended());
-        living().count() == farm.hosts.len() && living().all(|mount| is_idle(&mount))
+        // A kernel outlives its node, and a call is recorded only when its thread has run again.
+        let has_calls = |mount: &Rc<mount::Mount>| {
+            mount.machine.borrow().is_some() && !mount.calls_under_way.borrow().is_empty()
+        };
+        living().count() == farm.hosts.len()
+            && living().all(|mount| is_idle(&mount))
+            && !mounts.iter().any(has_calls)
     };
     farm.until("every node is mounted, the dead are recovered and every call has ended", all_are_idle).await;
 

@@ -112,7 +112,7 @@ impl StoredRights {
     }
 
     /// Whether the inode has had them for so long that a check which has read older ones has ended.
-    pub(super) fn have_stood(&self) -> bool {
+    pub fn have_stood(&self) -> bool {
         !self.may_differ() && self.changed_at.get().is_none_or(|at| at.elapsed() >= 5 * LATE_MAX)
     }
 

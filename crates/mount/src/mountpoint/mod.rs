@@ -146,6 +146,11 @@ impl Mountpoint {
         }
     }
 
+    /// The same for the ACL of the root, which the kernel shows without a descriptor.
+    pub fn drop_root_acl(&self) {
+        crate::mountpoint::forced::drop_acl(self.connection, &self.path);
+    }
+
     /// Whether the kernel is seen to keep the file system.
     fn is_kept(&self) -> bool {
         self.presence.is_some() && presence_of(self.connection) == self.presence
