@@ -79,7 +79,9 @@ impl Cache {
     pub fn doubt_absences_in(&self, dir: &File, is_chosen: impl Fn(&Inode) -> bool) {
         if dir.id.is_directory() {
             dir.for_each_inode(|inode| {
-                is_chosen(inode).then(|| inode.absences().doubt()).unwrap_or_default()
+                if is_chosen(inode) {
+                    inode.absences().doubt();
+                }
             });
         }
     }
