@@ -213,7 +213,7 @@ impl Superblock {
     fn adds_up(&self) -> bool {
         [1, self.open_slots, self.slots, self.slots_max, SLOTS_MAX].is_sorted()
             && [1, self.open_groups, self.groups, self.groups_max, GROUPS_MAX].is_sorted()
-            && self.is_wide() == (self.features.incompatible & WIDE == WIDE)
+            && (!self.is_wide() || self.features.incompatible & WIDE == WIDE)
             && (1..=TABLE_SLOTS).contains(&self.partitions)
             && self
                 .annexes
