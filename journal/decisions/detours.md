@@ -1,0 +1,64 @@
+# Passing over a slow keeper
+
+## The problem
+
+A grant passes through all three keepers, so a silent one held up every lock of its partitions until the view named it a suspect. Files that it had never touched waited 200 to 240 ms after a pause or a power cut, and 850 ms in a partition. The aim is 50 ms.
+
+The floor is the time to tell a dead node from a busy one, plus a takeover: two disk commands and two round trips, about 2 ms. So nearly all of it is a choice of patience, and the question is what a mistake costs.
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Heartbeats every 10 ms. | A prototype waited 30 ms, but 1,024 idle nodes would send 200,000 commands a second. |
+| Suspect a node as soon as it keeps somebody waiting for 25 ms. | Each mistake is two views, and work for every node. That is the loop which once fenced 193 healthy nodes. |
+| A grant needs two keepers of three. | It does nothing for a slow first keeper, and a takeover would have to seal two. |
+| **The waiting node has another keeper take that one partition over.** | Chosen. A mistake costs one takeover. Sealing and the compare-and-write already made any takeover safe. |
+
+## How everybody finds the new keepers
+
+A *detour* is an epoch: the view, a counter, and which of the partition's five best nodes are skipped. So its keepers follow from its name, any two detours are ordered, and two nodes that miss the same keeper choose the same one.
+It rides ahead of each message about its partition. With no detour an epoch has the bytes that it always had, but an earlier release could not follow one, so they wait for the feature `racks`.
+
+Every view ends all detours. To let them outlive a view, a node that had skipped views would have to know which still hold. The cost is a second takeover when an unrelated view comes in the middle of a pause.
+
+A detour always has three keepers. With fewer, two nodes that are cut off could take a table with them, and the rest would wait for their replay.
+
+The model needs three ways of telling, and starves without any one: a request tells the new first keeper, a former keeper tells a requester, and a keeper tells a former first keeper whose grant it stops.
+I had left the third out of the model, though the code had it, and spin found the starvation at once.
+
+## No storm
+
+Rounds are counted and not timed, so a node that was itself stalled accuses nobody. A verdict needs a witness that has answered. Each false alarm doubles the accuser's rounds, and they shrink by 1 ms a second.
+
+| | takeovers | |
+|---|--:|---|
+| 12 simulated nodes, each stalled twice a second for up to 20 ms | 3 in the first 2 s, 1 in the next 8 | calls: 3% of the grants |
+| the same, up to 50 ms | 31, then 0 | 3% |
+| the same, up to 100 ms | 59, then 0 | 5% |
+| 16 real nodes flat out on 4 cores of a machine with a load of 130, unoptimised | 28 in 32 s | calls and answers: 1.2% of all messages |
+
+**The price:** for some seconds after a false alarm, a real death costs that node up to twice as long. On a machine so busy that rounds reach 128 ms, detours gain nothing.
+
+**A wrong guess.** Four pairs of nodes with 150 ms between them disagree for good on who is slow, and each undid the others' detours: 442 takeovers of 36 partitions in a second. I had let a node overrule again whenever its slow peer answered, and had capped rounds at 64 ms, too short ever to end that alarm.
+Now it overrules once for each partition and incident, and it is about 210, the first choices included.
+
+**A bug that a test found.** A question to all three keepers went on for ever if only the third had been replaced, since the first answered and so told nobody of the detour. A former keeper now tells too.
+
+## Racks
+
+All members must choose the same keepers for a view, whichever views they skipped. A rack in the control sector alone would have to be read by everybody before each view could be used, and may be gone by then. So it is in the view, as a hash of ten bits beside the member's state.
+An entry without one has the old bytes, and the order without racks is the old order. Two names with the same hash count as one rack, which costs only spread.
+
+## Figures
+
+The longest wait for a lock that the dead never held, simulated (`crates/locks/tests/simulated/detours.rs`):
+
+| | |
+|---|--:|
+| 2 of 12 nodes paused | 31 to 33 ms |
+| without power | 33 to 40 ms |
+| cut off | 32 to 33 ms |
+| one rack of 3, 4 or 6 without power, among 24 nodes, its replays held back | 33 to 41 ms |
+
+Without `--rack`, a partition whose three keepers die waits for their replays.
