@@ -348,55 +348,21 @@ fn an_append_of_many_segments_is_not_torn_by_another_nodes() {
     farm.finish();
 }
 
-/// Kills a job on node 0 between two pieces of its append to the log, and does something `meanwhile`.
-fn kill_between_pieces(farm: &Farm, meanwhile: impl FnOnce()) {
-    let mut python = std::process::Command::new("python3");
-    let script = "import os; os.writev(os.open('0/log', os.O_WRONLY | os.O_APPEND), [b'a' * 10] * 600)";
-    python.args(["-c", script]).current_dir(farm.dir().join("mnt"));
-    let job = std::sync::OnceLock::new();
-    let call = || assert!(!job.get_or_init(|| farm.start(python)).wait().success());
-    hold(&farm.node(0), "fuse.write.before_reply", call, || {
-        meanwhile();
-        farm.shell(&format!("kill -9 {}", job.wait().pid()));
-    });
-}
-
+/// The last segment is in a mapping of a file that has since been emptied, so the call ends short by itself.
 #[test]
-fn a_killed_append_of_many_segments_is_taken_back_unless_it_has_been_read() {
+fn what_a_short_append_has_counted_stays_though_its_caller_is_then_killed() {
     let farm = Farm::new(2);
     fs::write(farm.path(0, "log"), "first").unwrap();
-    kill_between_pieces(&farm, || {});
-    append(&farm.path(1, "log"), b",second");
-    assert_eq!(fs::read_to_string(farm.path(0, "log")).unwrap(), "first,second");
-
-    let reader = File::open(farm.path(0, "log")).unwrap();
-    kill_between_pieces(&farm, || assert_eq!(reader.read_at(&mut [0; PAGE], 12).unwrap(), 2560));
-    assert_eq!(fs::read(farm.path(1, "log")).unwrap().len(), 12 + 2560);
-    drop(reader);
-    farm.finish();
-}
-
-#[test]
-fn jobs_that_are_killed_while_they_append_many_segments_leave_whole_records() {
-    let farm = Farm::new(2);
-    File::create(farm.path(0, "log")).unwrap();
-    for round in 0..20 {
-        let jobs = [0, round % 2].map(|node| {
-            let open = format!("import os; fd = os.open('{node}/log', os.O_WRONLY | os.O_APPEND)");
-            let script =
-                format!("{open}\nwhile os.writev(fd, [b'a'] * 600) == 600: print('done', flush=True)");
-            let mut python = std::process::Command::new("python3");
-            python.args(["-c", &script]).current_dir(farm.dir().join("mnt"));
-            let job = farm.start(python);
-            job.wait_for_log("done");
-            job
-        });
-        for job in jobs {
-            farm.shell(&format!("kill -9 {}", job.pid()));
-            assert!(!job.wait().success());
-        }
-        assert_eq!(fs::read(farm.path(1, "log")).unwrap().len() % 600, 0, "round {round}");
-    }
+    let job = "import mmap, os, tempfile
+source = tempfile.TemporaryFile(); source.truncate(4096)
+gone = mmap.mmap(source.fileno(), 4096, mmap.MAP_PRIVATE); source.truncate(0)
+log = os.open('0/log', os.O_WRONLY | os.O_APPEND)
+try: count = os.writev(log, [b'a' * 10] * 512 + [gone])
+except OSError: count = 0
+print(count, flush=True); os.kill(os.getpid(), 9)";
+    let count: usize =
+        farm.shell(&format!("python3 -c \"{job}\" || true")).lines().next().unwrap().parse().unwrap();
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap().len(), "first".len() + count);
     farm.finish();
 }
 

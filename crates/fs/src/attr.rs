@@ -130,9 +130,6 @@ impl Fs {
                 }
                 _ => self.exclusive_access(file).await?,
             };
-            if change.only_from_size.is_some_and(|size| size != self.attr(&locked).size) {
-                return Err(Error::Displaced);
-            }
             let old = locked.permissions(self).await?;
             let change = change.as_allowed(&old, caller)?;
             if change.size.is_some() && !change.is_through_handle && locked.is_program() {

@@ -142,8 +142,6 @@ pub struct SetAttr {
     pub uid: Option<u32>,
     pub gid: Option<u32>,
     pub size: Option<u64>,
-    /// If the file has another size than this, the call fails with [`Error::Displaced`](crate::Error::Displaced).
-    pub only_from_size: Option<u64>,
     pub accessed: Option<Time>,
     /// If left out, a change of size sets it to now.
     pub modified: Option<Time>,

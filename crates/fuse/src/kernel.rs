@@ -125,7 +125,7 @@ pub trait Kernel {
     /// The call that this request belongs to. To place an asynchronous one is costly, and is done only if it `needs_place`.
     fn write_call(&self, write: Write, _needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let place = if write.is_appender { Place::End } else { Place::Offset };
-        Box::pin(async move { WriteCall { place, bytes_to_come: 0, is_at_hand: false } })
+        Box::pin(async move { WriteCall { place, bytes_to_come: 0 } })
     }
 
     /// Whether `thread` is a worker of `io_uring`. To see that takes no right to trace it, and waits for nothing.
@@ -261,11 +261,6 @@ pub trait Kernel {
         Box::pin(std::future::pending())
     }
 
-    /// Whether `thread` is dying of a signal, or has gone.
-    fn has_died(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
     /// Has the pages of an inode dropped if the lease ends, for as long as the result lives. `None` if only the node can.
     fn post_pages(&self, _inode: NodeId, _may_be_dirtied: bool) -> Option<Posted> {
         None
@@ -350,8 +345,6 @@ pub struct WriteCall {
     pub place: Place,
     /// How many bytes follow, if this looks like the first of several requests of a call that is no longer than one.
     pub bytes_to_come: u64,
-    /// Whether those lie in readable memory of the caller's own, so that no bad address ends the call before them.
-    pub is_at_hand: bool,
 }
 
 /// Where a write is meant to go. The kernel passes on neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).

@@ -7,17 +7,14 @@
 //! Each piece writes its own bytes, and only directly behind the piece before it. If the file ends elsewhere by then,
 //! the piece fails, and the call returns the count of those before it. To make that rare, a recall of the lock and a
 //! write through another inode wait for the last piece. So a wrong look costs time or a short count, and never a byte.
-//! If the caller is killed before the last piece, the others are taken back (`calls/taking_back.rs`).
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep, timeout};
-use futures::future::LocalBoxFuture;
-use tokio::sync::{Mutex, Notify};
+use allmend_env::{sleep, timeout};
+use tokio::sync::Notify;
 
-use super::inodes::File;
 use crate::kernel::{Kernel, Place, Write};
 use crate::protocol::abi::NodeId;
 
@@ -34,45 +31,21 @@ pub struct Pieces {
     finished: Notify,
 }
 
-/// Takes back the pieces of an append, if its caller has been killed and nobody knows of them.
-pub type TakeBack = Box<dyn Fn(Rc<Append>) -> LocalBoxFuture<'static, ()>>;
-
 /// An append of which some pieces have been written.
 pub struct Append {
     inode: NodeId,
     first: Write,
     /// Where in the file that piece went.
-    pub start: u64,
+    start: u64,
     length: u64,
     written: Cell<u64>,
-    last_written: Cell<Instant>,
     is_awaited: Cell<bool>,
-    /// Whether a program may have read its pieces, or counts on them.
-    is_seen: Cell<bool>,
-    take_back: Mutex<Option<TakeBack>>,
 }
 
 impl Append {
     /// Where the next piece must go.
     pub fn end(&self) -> u64 {
         self.start + self.written.get()
-    }
-
-    pub fn thread(&self) -> u32 {
-        self.first.thread
-    }
-
-    /// Whether no program has read its pieces, here or on another node. A caller that outlives them for long may have
-    /// been given their count after all.
-    pub fn is_unseen(&self) -> bool {
-        self.is_awaited.get() && !self.is_seen.get() && self.last_written.get().elapsed() < PIECES_MAX
-    }
-
-    /// Must come before whatever would show its pieces, or bury them.
-    async fn take_back_if_killed(self: &Rc<Self>) {
-        if let Some(take_back) = &*self.take_back.lock().await {
-            take_back(self.clone()).await;
-        }
     }
 
     /// Whether its thread is seen to have left the call.
@@ -102,38 +75,10 @@ pub enum Ended {
     Perhaps,
 }
 
-impl File {
-    pub fn has_unfinished_append(&self) -> bool {
-        self.pages.get().is_some_and(|pages| !pages.pieces.unfinished.borrow().is_empty())
-    }
-
-    /// Notes that a program has been given some of its bytes.
-    pub fn note_reader(&self) {
-        if let Some(pages) = self.pages.get() {
-            pages.pieces.unfinished.borrow().iter().for_each(|append| append.is_seen.set(true));
-        }
-    }
-
-    /// Must come before a close or a sync, which confirms whatever pieces are left.
-    pub async fn settle_appends(&self) {
-        if let Some(append) = self.pages.get().and_then(|pages| pages.pieces.awaited()) {
-            Box::pin(append.take_back_if_killed()).await;
-            self.note_reader();
-        }
-    }
-}
-
 impl Pieces {
     /// Notes that the `first` piece of a call has gone to `start`. This must be done in the turn in which the file system
     /// has let go of the lock.
-    pub fn begin(
-        &self,
-        inode: NodeId,
-        first: &Write,
-        start: u64,
-        bytes_to_come: u64,
-        take_back: Option<TakeBack>,
-    ) {
+    pub fn begin(&self, inode: NodeId, first: &Write, start: u64, bytes_to_come: u64) {
         let written = first.data.len() as u64;
         self.unfinished.borrow_mut().push(Rc::new(Append {
             inode,
@@ -141,21 +86,17 @@ impl Pieces {
             start,
             length: written + bytes_to_come,
             written: written.into(),
-            last_written: now().into(),
             is_awaited: true.into(),
-            is_seen: false.into(),
-            take_back: take_back.into(),
         }));
     }
 
     /// The append of which `write` is the next piece. The kernel keeps an inode locked throughout a call
     /// (`fuse_direct_write_iter`), so any other write through that inode shows that the append is over.
-    pub async fn continued_by(&self, inode: NodeId, write: &Write) -> Option<Rc<Append>> {
+    pub fn continued_by(&self, inode: NodeId, write: &Write) -> Option<Rc<Append>> {
         let append = self.unfinished.borrow().iter().find(|it| it.inode == inode)?.clone();
         if append.goes_on_with(write) {
             return Some(append);
         }
-        Box::pin(append.take_back_if_killed()).await;
         self.finish(&append);
         None
     }
@@ -163,7 +104,6 @@ impl Pieces {
     /// Notes that `piece` has been written.
     pub fn advance(&self, append: &Rc<Append>, piece: &Write) {
         append.written.update(|bytes| bytes + piece.data.len() as u64);
-        append.last_written.set(now());
         if append.written.get() == append.length {
             self.finish(append);
         }
@@ -171,7 +111,6 @@ impl Pieces {
 
     /// Notes that no more of `append` will come.
     pub fn finish(&self, append: &Rc<Append>) {
-        append.is_awaited.set(false);
         self.unfinished.borrow_mut().retain(|other| !Rc::ptr_eq(other, append));
         self.finished.notify_waiters();
     }
@@ -206,10 +145,8 @@ impl Pieces {
         };
         tokio::select! {
             biased;
-            () = finished => return,
-            _ = timeout(PIECES_MAX, left) => {}
+            () = finished => {}
+            _ = timeout(PIECES_MAX, left) => append.is_awaited.set(false),
         }
-        append.take_back_if_killed().await;
-        append.is_awaited.set(false);
     }
 }

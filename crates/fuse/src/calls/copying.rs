@@ -82,7 +82,6 @@ impl Adapter {
             let step = (length - *copied).min(TRANSFER_BYTES_MAX as u64) as usize;
             let read = self.fs.read_pieces(&source.handle, copy.from_offset + *copied, step).await;
             let mut pieces = read.map_err(errno)?;
-            source.file().note_reader();
             pieces.retain(|piece| !piece.is_empty());
             // The tables for a successor must name whoever has seen what a crash would undo, and know only the target.
             let is_at_risk =

@@ -106,7 +106,6 @@ impl Adapter {
             && self.stage.get() == Stage::Serving
             && !self.pins.may_be_any()
             && !open.rereads.concern(0)
-            && !open.file().has_unfinished_append()
             && self.may_skip_admission(open.file().id)
             && let Some(reader) = self.fs.cached_reader(&open.handle)
         {

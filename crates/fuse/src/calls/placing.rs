@@ -15,7 +15,7 @@ use super::handles::OpenFile;
 use super::{Adapter, errno};
 use crate::cache::inodes::Inode;
 use crate::cache::pieces::{Append, Ended};
-use crate::kernel::{Place, Write, WriteCall};
+use crate::kernel::{Place, Write};
 use crate::protocol::abi::TRANSFER_BYTES_MAX;
 
 /// A `WRITE`, with what it has come through and from whom.
@@ -29,9 +29,8 @@ struct Writing<'a> {
 /// What a request is to its call.
 #[derive(Clone, Copy)]
 enum Part<'a> {
-    Only,
-    /// More of this call follows, in other requests that are to be kept together with it.
-    First(&'a WriteCall),
+    /// So many bytes follow it, in other requests that are to be kept together with it. Mostly none do.
+    First(u64),
     Later(&'a Rc<Append>),
 }
 
@@ -48,7 +47,7 @@ impl Adapter {
     ) -> Result<bool, Errno> {
         let (writing, kernel, offset) =
             (Writing { inode, open, write, sender }, &self.cache.kernel, write.offset);
-        if let Some(append) = inode.file.pages().pieces.continued_by(inode.id, write).await
+        if let Some(append) = inode.file.pages().pieces.continued_by(inode.id, write)
             && Box::pin(self.put_later_piece(&writing, &append)).await?
         {
             return Ok(true);
@@ -76,11 +75,7 @@ impl Adapter {
             () => WriteAt::Offset(offset),
         };
         while !self
-            .write_at(
-                &writing,
-                at,
-                call.as_ref().filter(|it| it.bytes_to_come > 0).map_or(Part::Only, Part::First),
-            )
+            .write_at(&writing, at, Part::First(call.as_ref().map_or(0, |it| it.bytes_to_come)))
             .await?
         {
             if call.as_ref().is_none_or(|it| it.place == Place::Unknown) {
@@ -104,15 +99,14 @@ impl Adapter {
         sender: &dyn Caller,
     ) -> Result<(), Errno> {
         let writing = Writing { inode, open, write, sender };
-        self.write_at(&writing, WriteAt::Offset(write.offset), Part::Only).await.map(drop)
+        self.write_at(&writing, WriteAt::Offset(write.offset), Part::First(0)).await.map(drop)
     }
 
     /// Puts a request behind the last piece of `append`, or ends that call short. False if the request proves to be of
     /// another call, and has yet to be written.
     async fn put_later_piece(&self, writing: &Writing<'_>, append: &Rc<Append>) -> Result<bool, Errno> {
         let outcome = self.write_at(writing, WriteAt::EndAt(append.end()), Part::Later(append)).await;
-        // The pieces of a caller that has been killed have yet to be taken back.
-        if !matches!(outcome, Ok(true) | Err(Errno::INTR)) {
+        if outcome != Ok(true) {
             writing.inode.file.pages().pieces.finish(append);
         }
         if outcome == Ok(false) && append.has_ended(&*self.cache.kernel).await != Ended::Yes {
@@ -133,7 +127,7 @@ impl Adapter {
                 Some(start..start + length)
             }
         };
-        if matches!(part, Part::First(_)) {
+        if matches!(part, Part::First(1..)) {
             Box::pin(file.admit_pieces()).await;
         }
         let changing = loop {
@@ -152,11 +146,8 @@ impl Adapter {
         }
         if let Ok((start, growth)) = &outcome {
             match (part, at) {
-                (Part::Only, _) | (_, WriteAt::Offset(_)) => {}
-                (Part::First(call), _) => {
-                    let take_back = call.is_at_hand.then(|| self.way_back(file));
-                    pieces.begin(inode.id, write, *start, call.bytes_to_come, take_back);
-                }
+                (Part::First(0), _) | (_, WriteAt::Offset(_)) => {}
+                (Part::First(bytes_to_come), _) => pieces.begin(inode.id, write, *start, bytes_to_come),
                 (Part::Later(append), _) => pieces.advance(append, write),
             }
             open.is_shared.update(|was| was || !growth.is_empty());

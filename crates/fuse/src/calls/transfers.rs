@@ -56,13 +56,11 @@ impl Adapter {
         }
         let read = async || self.fs.read_pieces(&open.handle, offset, size as usize).await.map_err(errno);
         let mut data = read().await?;
-        inode.file.note_reader();
         if inode.file.changes_beside_stores.get() != changes {
             // It may show such a change, and not a store that came before that.
             reached("a read was made again with its pages kept away");
             let _changing = Box::pin(self.changing(&inode.file, Some(bytes))).await?;
             data = Box::pin(read()).await?;
-            inode.file.note_reader();
         }
         if !self.pins.may_be_any() {
             return Ok(Reply::Pieces(data));

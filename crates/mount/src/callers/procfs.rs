@@ -242,11 +242,6 @@ pub async fn killed(thread: u32, may_be_gone: bool) {
     }
 }
 
-/// See [`Kernel::has_died`](allmend_fuse::Kernel::has_died).
-pub fn has_died(thread: u32) -> bool {
-    thread != 0 && (is_killed(thread) == Some(true) || is_gone(thread))
-}
-
 /// Whether `thread` has ended, be it reaped or not.
 fn is_gone(thread: u32) -> bool {
     match read(thread, "status") {

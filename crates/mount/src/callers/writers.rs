@@ -11,7 +11,7 @@ use crate::callers::dialects::FOREIGN;
 use crate::callers::procfs::read;
 use crate::callers::submissions::{Operation, Submission, Submissions};
 use crate::callers::syscall::{
-    Descriptors, Memory, hex, is_worker, maps, registers, registers_of_waiter, stack, submissions,
+    Descriptors, Memory, is_worker, registers, registers_of_waiter, stack, submissions,
 };
 use crate::callers::workers::is_ring_worker;
 use crate::threads::spawn_blocking;
@@ -20,7 +20,7 @@ use crate::threads::spawn_blocking;
 pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     let call = if write.is_answered { registers(write.thread) } else { registers_of_waiter(write.thread) };
     let memory = Memory::of(write.thread);
-    let placed = |place| WriteCall { place, bytes_to_come: 0, is_at_hand: false };
+    let placed = |place| WriteCall { place, bytes_to_come: 0 };
     let (segments, flags) = match call {
         Some((libc::SYS_write | libc::SYS_pwrite64, [_, address, count, ..])) => {
             (memory.buffer(false, address, count), 0)
@@ -46,25 +46,7 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
     let is_first = total(&segments) <= TRANSFER_BYTES_MAX as u64
         && matches!(request_lengths(&segments, write.cut_at_pages)[..], [first, _, ..] if first == write.data.len());
     let length = if is_first { total(&segments).min(room_for(write)) } else { 0 };
-    let bytes_to_come = length.saturating_sub(write.data.len() as u64);
-    let is_at_hand =
-        bytes_to_come > 0 && !write.is_answered && lie_in_own_memory(&segments, &maps(write.thread));
-    WriteCall { place: place_by(write, flags), bytes_to_come, is_at_hand }
-}
-
-/// Whether `maps` shows all of `segments` to be private and readable. A program's constants are of a file, so that may be.
-fn lie_in_own_memory(segments: &[Range<u64>], maps: &str) -> bool {
-    let own = |line: &str| {
-        let [addresses, rights, ..] = Vec::from_iter(line.split_ascii_whitespace())[..] else {
-            return None;
-        };
-        let (start, end) = addresses.split_once('-')?;
-        (rights.starts_with('r') && rights.ends_with('p')).then_some(hex(start)?..hex(end)?)
-    };
-    // They are in the order of their addresses.
-    let own = Vec::from_iter(maps.lines().filter_map(own));
-    let reach = |from| own.iter().fold(from, |at, it| if it.contains(&at) { it.end } else { at });
-    segments.iter().all(|segment| reach(segment.start) >= segment.end)
+    WriteCall { place: place_by(write, flags), bytes_to_come: length.saturating_sub(write.data.len() as u64) }
 }
 
 fn place_by(write: &Write, flags: u32) -> Place {

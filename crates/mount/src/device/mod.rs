@@ -220,10 +220,7 @@ impl Kernel for Device {
 
     fn write_call(&self, write: Write, needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let look = spawn_blocking(move || writers::write_call(&write, needs_place));
-        look.map(|call| {
-            call.unwrap_or(WriteCall { place: Place::Doubtful, bytes_to_come: 0, is_at_hand: false })
-        })
-        .boxed_local()
+        look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, bytes_to_come: 0 })).boxed_local()
     }
 
     fn is_ring_worker(&self, thread: u32) -> bool {
@@ -355,10 +352,6 @@ impl Kernel for Device {
 
     fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
         procfs::killed(thread, may_be_gone).boxed_local()
-    }
-
-    fn has_died(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || procfs::has_died(thread)).map(|it| it.unwrap_or(false)).boxed_local()
     }
 
     fn post_pages(&self, inode: NodeId, may_be_dirtied: bool) -> Option<Posted> {
