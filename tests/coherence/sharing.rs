@@ -278,3 +278,29 @@ fn a_running_program_is_kept_from_writers_on_every_node_until_it_ends() {
     assert_eq!(farm.shell(&format!("export LC_ALL=C; {script}")), "1\n".repeat(4));
     farm.finish();
 }
+
+#[test]
+fn a_running_program_is_kept_from_writers_though_it_has_lost_its_execute_bits() {
+    let farm = Farm::new(3);
+    let script = "mkfifo ../in ../out
+        for clear in 'chmod a-x 0/cat' 'chmod a-x 2/cat' 'setfacl --set u::rw,g::r,o::r 1/cat'; do
+            install /bin/cat 0/cat; 0/cat <../in >../out & exec 3>../in 4<../out; echo >&3; read <&4; $clear
+            for node in 0 1 2; do
+                (: >>$node/cat) 2>&1 | grep -c 'Text file busy' || true
+                python3 -c \"import os; os.truncate('$node/cat', 0)\" 2>&1 | grep -c 'Text file busy' || true
+            done
+            cmp /bin/cat 1/cat; exec 3>&- 4<&-; wait; echo over >1/cat
+        done";
+    assert_eq!(farm.shell(&format!("export LC_ALL=C; {script}")), "1\n".repeat(18));
+    // From then on it is a file like any other, which is opened without a word to its readers.
+    let reader = File::open(farm.path(2, "cat")).unwrap();
+    fs::metadata(farm.path(1, "cat")).unwrap();
+    farm.node(2).pause();
+    let began = std::time::Instant::now();
+    let writer = File::options().write(true).open(farm.path(1, "cat")).unwrap();
+    let took = began.elapsed();
+    farm.node(2).resume();
+    assert!(took < std::time::Duration::from_secs(2), "the open took {took:?}");
+    drop((reader, writer));
+    farm.finish();
+}

@@ -117,6 +117,8 @@ pub enum Flag {
     KeepsSpace = 128,
     /// A quota is being added or removed, and some of the directory's entries may not have its new label yet.
     Relabelling = 256,
+    /// It has lost its last execute bit, and nobody has since found that no node runs it.
+    WasProgram = 1024,
 }
 
 impl Inode {

@@ -3,7 +3,7 @@
 use allmend_cluster::Channel;
 use allmend_format::FileId;
 use allmend_format::inode::Inode as Fields;
-use allmend_format::inode::PERMISSION_BITS;
+use allmend_format::inode::{Flag, PERMISSION_BITS};
 use futures::future::{OptionFuture, join};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
@@ -132,7 +132,7 @@ impl Fs {
             };
             let old = locked.permissions(self).await?;
             let change = change.as_allowed(&old, caller)?;
-            if change.size.is_some() && !change.is_through_handle && locked.is_program() {
+            if change.size.is_some() && !change.is_through_handle && locked.may_be_running() {
                 Box::pin(self.expect_not_running(&locked)).await?;
             }
             let growth = Growth::prepare(self, &locked, change.size.unwrap_or(0)).await?;
@@ -246,7 +246,11 @@ impl Edit<'_> {
     }
 
     pub fn set_permissions(&mut self, permissions: u32) {
-        let mode = &mut self.fields().mode;
-        *mode = (mode.get() & !PERMISSION_BITS | permissions & PERMISSION_BITS).into();
+        let fields = self.fields();
+        let old = fields.mode.get();
+        fields.mode = (old & !PERMISSION_BITS | permissions & PERMISSION_BITS).into();
+        if old & libc::S_IFMT == libc::S_IFREG && (old | permissions) & 0o111 != 0 {
+            fields.set(Flag::WasProgram, permissions & 0o111 == 0);
+        }
     }
 }

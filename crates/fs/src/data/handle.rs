@@ -136,22 +136,20 @@ impl Fs {
             // As in `expect_not_running`, but the question below is asked under a lock that allows no write-back.
             _ = Box::pin(self.write_back_if_buffered(file)).await;
         }
-        let (opened, is_program) = restart_if_void(async || {
+        let (opened, may_be_running) = restart_if_void(async || {
             let locked = self.shared(file).await?;
             locked.permissions(self).await?.check(caller, rights)?;
             if rights == crate::EXECUTE && !locked.lacks_writers.get() {
                 Box::pin(self.expect_no_writer(&locked)).await?;
             }
-            Ok(((self.handle(&locked), self.attr(&locked)), locked.is_program()))
+            Ok(((self.handle(&locked), self.attr(&locked)), locked.may_be_running()))
         })
         .await?;
-        if !is_program || rights & crate::WRITE == 0 {
+        if !may_be_running || rights & crate::WRITE == 0 {
             return Ok(opened);
         }
-        let locked = Box::pin(self.exclusive(file)).await?;
-        Box::pin(self.expect_not_running(&locked)).await?;
         // The lock may have been elsewhere meanwhile, and the caller follows the size only from this one on.
-        Ok((opened.0, self.attr(&locked)))
+        Ok((opened.0, Box::pin(self.admit_writer(file)).await?))
     }
 
     /// What `close` does: returns once all that this node has written to the file or seen of it, and

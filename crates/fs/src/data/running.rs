@@ -8,16 +8,19 @@
 //! have that pin. If there is no writer, none can come while the starter keeps its lock.
 //!
 //! Only the writers of programs register. So whoever gives a file its first execute bit has those that it has do so first.
+//! A program can outlive its last execute bit. So the loss of that leaves [`Flag::WasProgram`], until a writer finds no runner.
 
 use std::time::Duration;
 
 use allmend_env::{now, sleep};
+use allmend_format::inode::Flag;
 use allmend_format::{FileId, Protocols};
 use allmend_locks::Mode;
 use futures::future::{join_all, try_join_all};
 
+use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Inode, Shared};
-use crate::{Error, FileKind, Fs, Lock, Presence, Result, peers};
+use crate::{Attr, Error, FileKind, Fs, Lock, Presence, Result, peers};
 
 /// A `close` does not wait for its `RELEASE`, which the kernel may hold back behind a read-ahead.
 const CLOSING_MAX: Duration = Duration::from_millis(250);
@@ -27,9 +30,29 @@ impl Inode {
     pub(crate) fn is_program(&self) -> bool {
         self.kind() == FileKind::Regular && self.fields().mode.get() & 0o111 != 0
     }
+
+    pub(crate) fn may_be_running(&self) -> bool {
+        self.is_program() || self.fields().has(Flag::WasProgram)
+    }
 }
 
 impl Fs {
+    /// Fails if another node runs `file`, which is being opened for writing. Returns its attributes.
+    pub(crate) async fn admit_writer(&self, file: FileId) -> Result<Attr> {
+        self.with_space(async |space| {
+            let locked = self.exclusive(file).await?;
+            self.expect_not_running(&locked).await?;
+            let runs_here = self.kernel_cache().is_some_and(|kernel| kernel.is_running(file));
+            if locked.fields().has(Flag::WasProgram) && !locked.has_unwritten() && !runs_here {
+                let mut edit = Edit::new(self, &locked, space);
+                edit.fields().set(Flag::WasProgram, false);
+                self.commit([edit]).await?;
+            }
+            Ok(self.attr(&locked))
+        })
+        .await
+    }
+
     /// Fails if another node runs `file`. Those that are asked need no lock for their answer.
     pub(crate) async fn expect_not_running(&self, file: &Exclusive) -> Result<()> {
         // A silent node keeps the lock here for seconds, and with it the buffer. A loss is told to the file's writers.
