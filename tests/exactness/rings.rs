@@ -345,6 +345,46 @@ fn reads_across_the_end_of_a_file_get_its_bytes_once() {
     farm.finish();
 }
 
+/// The same kernel does not move a descriptor's position. All that the node can do there is to refuse.
+#[test]
+fn transfers_at_the_position_follow_each_other_or_are_refused() {
+    if is_left_to_another_process() {
+        return;
+    }
+    let farm = Farm::new(1);
+    for (length, open_flags) in [(100, 0), (PAGE, libc::O_DIRECT), (3 << 20, 0)] {
+        let (path, bytes) = (farm.path(0, format!("file{length}")), contents(1, 3 * length));
+        let open = || File::options().read(true).write(true).custom_flags(open_flags).open(&path).unwrap();
+        // Gives the number of bytes that three operations in a row have transferred.
+        let in_a_row = |operation, buffer: *const u8| {
+            let (ring, file, mut done) = (Ring::new(0), open(), 0);
+            for _ in 0..3 {
+                let entry = transfer(operation, &file, buffer.wrapping_add(done), length);
+                match ring.run(Entry { offset: u64::MAX, ..entry }) {
+                    error @ ..0 => assert!(error == -libc::ESPIPE && done > 0, "{error} after {done} bytes"),
+                    count => done += count as usize,
+                }
+            }
+            assert!(done >= length);
+            done
+        };
+        File::create(&path).unwrap();
+        let written = in_a_row(WRITE, bytes.as_ptr());
+        assert!(fs::read(&path).unwrap() == bytes[..written], "a write of {length} bytes was overwritten");
+        fs::write(&path, &bytes).unwrap();
+        let mut buffer = vec![0; bytes.len()];
+        let read = in_a_row(READ, buffer.as_mut_ptr());
+        assert!(buffer[..read] == bytes[..read], "a read of {length} bytes was repeated");
+        // To go back by an offset is no mistake, though the ring has an older entry without one.
+        let (ring, file) = (Ring::new(0), open());
+        for (operation, offset) in [WRITE, READ].into_iter().flat_map(|it| [(it, u64::MAX), (it, 0), (it, 0)]) {
+            let entry = transfer(operation, &file, buffer.as_mut_ptr(), length);
+            assert_eq!(ring.run(Entry { offset, ..entry }), length as i32);
+        }
+    }
+    farm.finish();
+}
+
 /// The same kernel sends the rest of a short write to the offset where that began.
 #[test]
 fn a_write_that_finds_the_volume_full_half_way_overwrites_none_of_its_own_bytes() {

@@ -138,6 +138,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Whether this request is seen to be the first of a ring's operation at its descriptor's position.
+    fn goes_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Whether `thread` is waiting in a try of a ring's operation that the kernel had queued, and not in its submission.
     fn is_in_queued_try(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
@@ -318,6 +323,18 @@ pub enum Sight {
     Elsewhere,
     /// It has no id in our PID namespace.
     Hidden,
+}
+
+/// A `READ` or a `WRITE` of a program, without its bytes.
+#[derive(Clone, Copy)]
+#[allow(missing_docs, reason = "as in `Write`")]
+pub struct Transfer {
+    pub thread: u32,
+    pub ino: u64,
+    pub offset: u64,
+    pub length: usize,
+    pub is_write: bool,
+    pub cut_at_pages: Option<u16>,
 }
 
 /// A `WRITE` of a program.

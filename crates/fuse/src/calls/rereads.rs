@@ -18,6 +18,8 @@ use std::ops::RangeInclusive;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
+use super::handles::OpenFile;
+use super::positions::Run;
 use super::{Adapter, Answer};
 use crate::protocol::abi::{PollIn, TransferIn};
 use crate::protocol::reply::Reply;
@@ -41,6 +43,10 @@ const CUT_BYTES_MIN: u32 = 256;
 pub struct Rereads {
     is_used_by_ring: Cell<bool>,
     threads: RefCell<FxHashMap<u32, Reader>>,
+    /// These three serve `calls/positions.rs`.
+    read: Run,
+    pub written: Run,
+    pub has_warned: Cell<bool>,
 }
 
 #[derive(Default)]
@@ -145,13 +151,17 @@ impl Adapter {
     /// Answers what is `asked` by having `read` fetch so many bytes from the place that is meant.
     pub(super) async fn read_for_ring(
         &self,
-        rereads: &Rereads,
+        open: &OpenFile,
         thread: u32,
         asked: TransferIn,
         read: impl AsyncFnOnce(u64, u32) -> Answer,
     ) -> Answer {
+        let rereads = &open.rereads;
         let is_another = self.is_in_another_try(rereads, thread).await;
         let continued = rereads.with(thread, |reader| reader.begin_request(asked.offset, is_another));
+        if continued.is_none() && rereads.read.contains(asked.offset) {
+            self.refuse_if_by_position(open, thread, (asked.offset, asked.size), false).await?;
+        }
         let offset = continued.as_ref().map_or(asked.offset, |it| *it.offsets.end());
         let answer = if offset == asked.offset {
             read(offset, asked.size).await
@@ -168,6 +178,9 @@ impl Adapter {
             Ok(_) => unreachable!("a read is answered with bytes"),
             Err(_) => 0,
         };
+        if length > 0 {
+            rereads.read.note(offset, length as u64);
+        }
         rereads.with(thread, |reader| reader.end_request(continued, offset, length as u64));
         answer
     }

@@ -33,7 +33,7 @@ impl Adapter {
         }
         let read = async |offset, size| self.read_direct(inode, &open, offset, size, request).await;
         if self.cache.features.rereads_from_start && open.rereads.concern(file_flags) {
-            return Box::pin(self.read_for_ring(&open.rereads, request.header.thread, asked, read)).await;
+            return Box::pin(self.read_for_ring(&open, request.header.thread, asked, read)).await;
         }
         read(offset, size).await.inspect(|_| self.offer(handle, &open))
     }
@@ -196,6 +196,13 @@ impl Adapter {
         if self.cache.features.rereads_from_start && has(libc::O_DIRECT) {
             Box::pin(self.refuse_rewrite(&open.rereads, thread)).await?;
         }
+        if self.cache.features.rereads_from_start
+            && open.rereads.written.contains(offset)
+            && !has(libc::O_APPEND)
+            && (has(libc::O_DIRECT) || self.is_by_ring_worker(&open, thread))
+        {
+            Box::pin(self.refuse_if_by_position(&open, thread, (offset, size), true)).await?;
+        }
         let write = Write {
             thread,
             ino: file.id.block().0,
@@ -211,6 +218,7 @@ impl Adapter {
             Box::pin(self.cache.clear_strays(file, first_page, thread)).await;
         }
         let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;
+        open.rereads.written.note(offset, size.into());
         failpoint("fuse.write.before_reply").await;
         if has(libc::O_DSYNC) || self.is_closed_unheard(&open, &write, has(libc::O_DIRECT)).await {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;

@@ -5,13 +5,13 @@ use std::time::Duration;
 
 use allmend_env::timeout;
 use allmend_fuse::protocol::abi::TRANSFER_BYTES_MAX;
-use allmend_fuse::{Place, Write, WriteCall};
+use allmend_fuse::{Place, Transfer, Write, WriteCall};
 
 use crate::callers::dialects::FOREIGN;
 use crate::callers::procfs::read;
 use crate::callers::submissions::{Operation, Submission, Submissions};
 use crate::callers::syscall::{
-    Descriptors, Memory, is_worker, registers, registers_of_waiter, stack, submissions,
+    Call, Descriptors, Memory, is_worker, registers, registers_of_waiter, stack, submissions,
 };
 use crate::callers::workers::is_ring_worker;
 use crate::threads::spawn_blocking;
@@ -129,10 +129,7 @@ fn room_for(write: &Write) -> u64 {
 pub fn uses_direct_descriptor(write: &Write) -> bool {
     let (thread, memory) = (write.thread, Memory::of(write.thread));
     let call = registers_of_waiter(thread);
-    // Of a worker that may not be traced, only the name shows.
-    if !call
-        .map_or_else(|| is_ring_worker(thread) || is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter)
-    {
+    if !is_in_a_ring(thread, call) {
         return false;
     }
     let Some(seen) = submissions(thread, call, &memory).filter(|seen| !seen.has_hidden) else { return true };
@@ -148,6 +145,33 @@ pub fn uses_direct_descriptor(write: &Write) -> bool {
     };
     seen.all.iter().chain(&seen.ended).filter(is_write).any(|entry| entry.fd.is_none())
         || !seen.all.iter().filter(is_write).any(is_this_write)
+}
+
+fn is_in_a_ring(thread: u32, call: Option<Call>) -> bool {
+    // Of a worker that may not be traced, only the name shows.
+    call.map_or_else(|| is_ring_worker(thread) || is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter)
+}
+
+/// See [`Kernel::goes_by_position`](allmend_fuse::Kernel::goes_by_position). An entry without an offset must fit the request,
+/// and none that has an offset may.
+pub fn goes_by_position(transfer: Transfer) -> bool {
+    let Transfer { thread, ino, offset, length, is_write, cut_at_pages } = transfer;
+    let (call, memory) = (registers_of_waiter(thread), Memory::of(thread));
+    let seen = is_in_a_ring(thread, call).then(|| submissions(thread, call, &memory)).flatten();
+    let Some(seen) = seen.filter(|seen| !seen.has_hidden) else { return false };
+    let operation = if is_write { Operation::Write } else { Operation::Read };
+    let mut descriptors = Descriptors::of(thread);
+    let fits = |entry: &&Submission| {
+        let fits_at = |segments: Vec<_>| match entry.offset {
+            Some(start) => offset.checked_sub(start).is_some_and(|before| before < total(&segments)),
+            None => request_lengths(&segments, cut_at_pages).first() == Some(&length),
+        };
+        entry.operation == operation
+            && fits_at(entry.segments(&memory))
+            && entry.fd.is_none_or(|fd| descriptors.field(fd, "ino:") == Some(ino))
+    };
+    let entries = Vec::from_iter(seen.all.iter().filter(fits));
+    !entries.is_empty() && entries.iter().all(|it| it.offset.is_none() && it.flags & libc::RWF_APPEND as u32 == 0)
 }
 
 /// Whether a call with this buffer sends a request as long as `write`, after so many bytes.

@@ -27,7 +27,7 @@ use allmend_fuse::protocol::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use allmend_fuse::protocol::notification::Notification;
 use allmend_fuse::protocol::reply::Reply;
 use allmend_fuse::{
-    Buffer, Credentials, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Walker, Write, WriteCall,
+    Buffer, Credentials, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Walker, Transfer, Write, WriteCall,
 };
 use bytes::Bytes;
 use futures::FutureExt;
@@ -231,6 +231,11 @@ impl Kernel for Device {
         let look = spawn_blocking(move || writers::uses_direct_descriptor(&write));
         // The look may wait for a `munmap` or an `execve` that waits for this request.
         allmend_env::timeout(LOOK_MAX, look).map(|it| !matches!(it, Ok(Ok(false)))).boxed_local()
+    }
+
+    fn goes_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, bool> {
+        let look = spawn_blocking(move || writers::goes_by_position(transfer));
+        allmend_env::timeout(LOOK_MAX, look).map(|it| matches!(it, Ok(Ok(true)))).boxed_local()
     }
 
     fn is_in_queued_try(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
