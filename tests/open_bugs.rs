@@ -32,17 +32,6 @@ fn a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing() {
 }
 
 #[test]
-fn a_read_that_the_gate_holds_up_keeps_its_write_lease() {
-    known_bug("the-gate-breaks-a-write-lease", "not permitted", || {
-        let farm = Farm::new(1);
-        let job = "import fcntl, os, signal; signal.signal(signal.SIGIO, signal.SIG_IGN); \
-            file = os.open('0/file', os.O_RDWR | os.O_CREAT); \
-            fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK); os.read(file, 1)";
-        assert_eq!(farm.shell(&format!("unshare -m python3 -c \"{job}\" 2>&1 || true")), "");
-    });
-}
-
-#[test]
 fn a_write_waits_for_a_paused_reader_no_longer_than_a_chmod_does() {
     known_race("a-write-waits-for-a-silent-reader", "the write took", || {
         let farm = Farm::new(2);

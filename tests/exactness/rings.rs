@@ -377,7 +377,8 @@ fn transfers_at_the_position_follow_each_other_or_are_refused() {
         assert!(buffer[..read] == bytes[..read], "a read of {length} bytes was repeated");
         // To go back by an offset is no mistake, though the ring has an older entry without one.
         let (ring, file) = (Ring::new(0), open());
-        for (operation, offset) in [WRITE, READ].into_iter().flat_map(|it| [(it, u64::MAX), (it, 0), (it, 0)]) {
+        for (operation, offset) in [WRITE, READ].into_iter().flat_map(|it| [(it, u64::MAX), (it, 0), (it, 0)])
+        {
             let entry = transfer(operation, &file, buffer.as_mut_ptr(), length);
             assert_eq!(ring.run(Entry { offset, ..entry }), length as i32);
         }

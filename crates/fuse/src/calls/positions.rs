@@ -44,12 +44,15 @@ impl Adapter {
         is_write: bool,
     ) -> Result<(), Errno> {
         let (file, cut_at_pages) = (open.file().id, self.cache.features.cuts_writes_at_pages);
-        let transfer = Transfer { thread, ino: file.block().0, offset, length: size as usize, is_write, cut_at_pages };
+        let transfer =
+            Transfer { thread, ino: file.block().0, offset, length: size as usize, is_write, cut_at_pages };
         if !self.cache.kernel.goes_by_position(transfer).await {
             return Ok(());
         }
         if !open.rereads.has_warned.replace(true) {
-            tracing::warn!("io_uring must give offsets for inode {file}, since this kernel moves no position for it");
+            tracing::warn!(
+                "io_uring must give offsets for inode {file}, since this kernel moves no position for it"
+            );
         }
         Err(Errno::SPIPE)
     }

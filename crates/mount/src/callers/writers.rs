@@ -171,7 +171,8 @@ pub fn goes_by_position(transfer: Transfer) -> bool {
             && entry.fd.is_none_or(|fd| descriptors.field(fd, "ino:") == Some(ino))
     };
     let entries = Vec::from_iter(seen.all.iter().filter(fits));
-    !entries.is_empty() && entries.iter().all(|it| it.offset.is_none() && it.flags & libc::RWF_APPEND as u32 == 0)
+    !entries.is_empty()
+        && entries.iter().all(|it| it.offset.is_none() && it.flags & libc::RWF_APPEND as u32 == 0)
 }
 
 /// Whether a call with this buffer sends a request as long as `write`, after so many bytes.

@@ -27,7 +27,8 @@ use allmend_fuse::protocol::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use allmend_fuse::protocol::notification::Notification;
 use allmend_fuse::protocol::reply::Reply;
 use allmend_fuse::{
-    Buffer, Credentials, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Walker, Transfer, Write, WriteCall,
+    Buffer, Credentials, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Transfer, Walker, Write,
+    WriteCall,
 };
 use bytes::Bytes;
 use futures::FutureExt;

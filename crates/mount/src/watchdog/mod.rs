@@ -22,6 +22,8 @@
 
 mod combing;
 pub mod gate;
+mod leases;
+mod locker;
 pub mod messages;
 mod process;
 mod relief;

@@ -1,0 +1,68 @@
+//! Finding the write leases (`F_SETLEASE`) that the [gate](super::gate) could break. FUSE hears of none, so `/proc` is asked.
+//!
+//! Nothing here sends a request, and nothing opens a file but by `O_PATH`, which breaks no lease.
+
+use std::fs;
+use std::os::fd::{AsRawFd, OwnedFd};
+
+use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+
+/// Files that are held with a write lease, one for each mount of the file system that `group` guards. It is empty if the
+/// gate is open for all those mounts, since no read of theirs can then be waiting there.
+pub fn behind(group: &OwnedFd) -> Vec<OwnedFd> {
+    let marks = info_of(group);
+    let marked = |name| {
+        let values = marks.split_ascii_whitespace().filter_map(move |word| word.strip_prefix(name));
+        values.filter_map(|value| u32::from_str_radix(value, 16).ok())
+    };
+    let Some(device) = marked("sdev:").next().map(|it| (it >> 20, it & 0xf_ffff)) else { return Vec::new() };
+    let locks = fs::read_to_string("/proc/locks").unwrap_or_default();
+    let mut holders = Vec::from_iter(locks.lines().filter_map(|line| holder_in(line, device)));
+    holders.sort_unstable();
+    holders.dedup();
+    let mut files = Vec::from_iter(holders.into_iter().flat_map(|pid| leased_by(pid, device)));
+    files.sort_unstable_by_key(|(mount, _)| *mount);
+    files.dedup_by_key(|(mount, _)| *mount);
+    if files.iter().all(|(mount, _)| marked("mnt_id:").any(|open| open == *mount)) {
+        files.clear();
+    }
+    files.into_iter().map(|(_, file)| file).collect()
+}
+
+/// The process that has a write lease on a file of `device`, by this line of `/proc/locks` or of `fdinfo`.
+fn holder_in(line: &str, (major, minor): (u32, u32)) -> Option<u32> {
+    let mut words = line.split_ascii_whitespace().skip_while(|word| *word != "LEASE").skip(1);
+    let [state, kind, pid, file] = [words.next()?, words.next()?, words.next()?, words.next()?];
+    // One that is being broken shows what it is to become.
+    let is_for_writing = kind == "WRITE" || state == "BREAKING";
+    pid.parse().ok().filter(|_| is_for_writing && file.starts_with(&format!("{major:02x}:{minor:02x}:")))
+}
+
+/// Those files of a process, each with the number of its mount.
+fn leased_by(pid: u32, device: (u32, u32)) -> impl Iterator<Item = (u32, OwnedFd)> {
+    fs::read_dir(format!("/proc/{pid}/fdinfo")).into_iter().flatten().filter_map(move |entry| {
+        let entry = entry.ok()?;
+        fs::read_to_string(entry.path()).ok()?.lines().find_map(|line| holder_in(line, device))?;
+        let path = format!("/proc/{pid}/fd/{}", entry.file_name().to_str()?);
+        let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        // The number may stand for another file by now, and no other file system must get a mark.
+        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
+        let seen = rustix::fs::statx(&file, c"", flags, StatxFlags::MNT_ID).ok()?;
+        ((seen.stx_dev_major, seen.stx_dev_minor) == device).then_some((seen.stx_mnt_id as u32, file))
+    })
+}
+
+/// Whether `group` is of the class that the kernel asks first.
+pub fn is_early(group: &OwnedFd) -> bool {
+    let info = info_of(group);
+    let flags = info
+        .split_ascii_whitespace()
+        .find_map(|word| word.strip_prefix("flags:").filter(|it| !it.is_empty()));
+    flags
+        .and_then(|it| u32::from_str_radix(it, 16).ok())
+        .is_some_and(|it| it & libc::FAN_CLASS_PRE_CONTENT != 0)
+}
+
+fn info_of(file: &OwnedFd) -> String {
+    fs::read_to_string(format!("/proc/thread-self/fdinfo/{}", file.as_raw_fd())).unwrap_or_default()
+}
