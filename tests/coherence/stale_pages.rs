@@ -377,6 +377,32 @@ sys.exit(any([os.waitpid(seeker, 0)[1] for seeker in seekers]))";
     farm.finish();
 }
 
+/// No test can stop a seek that needs no request. A write whose buffer is slow to come keeps the same lock in its place.
+#[test]
+fn no_end_is_hidden_while_a_seek_could_be_about_to_read_it() {
+    for signal in [rustix::process::Signal::KILL, rustix::process::Signal::TERM] {
+        let farm = Farm::new(2);
+        farm.shell("echo first >0/log; echo buffer >1/buffer");
+        let log = File::open(farm.path(0, "log")).unwrap();
+        let flags = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
+        let size = || rustix::fs::statx(&log, "", flags, rustix::fs::StatxFlags::SIZE).unwrap().stx_size;
+        let mut writer = Command::new("python3");
+        let job = "import mmap, os
+os.write(os.open('0/log', os.O_WRONLY), mmap.mmap(os.open('1/buffer', 0), 0, mmap.MAP_PRIVATE, mmap.PROT_READ))";
+        writer.args(["-c", job]).current_dir(farm.dir().join("mnt"));
+        farm.node(1).set_failpoints("fuse.read.begin hold");
+        let writer = farm.start(writer);
+        farm.node(1).wait_for_failpoint("fuse.read.begin");
+        farm.node(0).signal(signal);
+        std::thread::sleep(Duration::from_secs(1));
+        let size_meanwhile = size();
+        farm.node(1).clear_failpoints();
+        assert!(!writer.wait().success());
+        assert_eq!(size_meanwhile, 6, "the size was raised under the lock");
+        wait_until("the end to be hidden", || size() > 6);
+    }
+}
+
 #[test]
 fn a_seek_that_waits_for_a_new_mode_finds_no_end_that_a_crash_takes_back() {
     let farm = Farm::new(2);

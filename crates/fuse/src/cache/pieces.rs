@@ -125,6 +125,14 @@ impl Pieces {
         self.unfinished.borrow().iter().any(|append| append.inode == inode && append.is_awaited.get())
     }
 
+    /// Whether an append through `inode` is seen to be between its pieces, so that no other call has that inode's lock.
+    pub async fn keep_locked(&self, inode: NodeId, kernel: &dyn Kernel) -> bool {
+        let Some(append) = self.unfinished.borrow().iter().find(|it| it.inode == inode).cloned() else {
+            return false;
+        };
+        append.has_ended(kernel).await == Ended::No
+    }
+
     fn awaited(&self) -> Option<Rc<Append>> {
         self.unfinished.borrow().iter().find(|append| append.is_awaited.get()).cloned()
     }

@@ -23,6 +23,10 @@ pub enum Notification {
     /// No notification is meant for this. But `fuse_notify_store` raises the size before it copies a last byte,
     /// and if that byte cannot be read from our memory, nothing else changes.
     RaiseSize(NodeId, u64),
+    /// Waits for a regular file's `i_rwsem`.
+    ///
+    /// No notification is meant for this either. But `fuse_reverse_inval_entry` takes that lock before it says `ENOTDIR`.
+    AwaitLock(NodeId),
     /// Drops those of the inodes that are not in use. Kernels before 6.18 refuse this.
     Prune(Vec<NodeId>),
 }
@@ -42,6 +46,7 @@ impl Notification {
                 let head = InvalidateEntryOut { directory: directory.0, name_len: name.len() as u32, flags };
                 (abi::NOTIFY_INVALIDATE_ENTRY, [head.as_bytes(), name, &[0]].concat())
             }
+            Self::AwaitLock(inode) => return Self::DropDentry(*inode, Bytes::from_static(b"-")).to_bytes(),
             Self::RaiseSize(inode, size) => {
                 let body = StoreOut { node: inode.0, offset: size - 1, size: 1, ..Default::default() };
                 (abi::NOTIFY_STORE, body.as_bytes().to_vec())

@@ -407,6 +407,7 @@ pub(crate) fn notify(fd: impl AsFd, notification: &Notification) -> bool {
     match (notification, write(&fd, &[part(&bytes), nothing])) {
         // The size is raised before either can happen.
         (Notification::RaiseSize(..), Err(Errno::FAULT | Errno::NOMEM)) => true,
+        (Notification::AwaitLock(_), Err(Errno::NOTDIR)) => true,
         (Notification::Prune(_), Err(_)) => false,
         (_, outcome) => was_found(fd, outcome),
     }

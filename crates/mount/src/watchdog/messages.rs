@@ -11,7 +11,8 @@ use std::{ptr, thread};
 use allmend_env::now;
 use allmend_fuse::LAST_SIZE;
 use allmend_fuse::protocol::abi::{
-    self, InHeader, InvalidateInodeOut, NodeId, Opcode, OutHeader, REQUEST_BYTES_MAX, StoreOut,
+    self, InHeader, InvalidateEntryOut, InvalidateInodeOut, NodeId, Opcode, OutHeader, REQUEST_BYTES_MAX,
+    StoreOut,
 };
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::io::Errno;
@@ -39,6 +40,13 @@ impl Messenger<'_> {
             0,
             InvalidateInodeOut { node: inode.0, offset, len }.as_bytes(),
         )
+    }
+
+    /// As `Notification::AwaitLock`.
+    pub fn await_lock(self, inode: NodeId) {
+        let head = InvalidateEntryOut { directory: inode.0, name_len: 1, flags: 0 };
+        let header = OutHeader::before(size_of_val(&head) + 2, abi::NOTIFY_INVALIDATE_ENTRY, 0);
+        _ = rustix::io::writev(self.0, &[header.as_bytes(), head.as_bytes(), b"-\0"].map(IoSlice::new));
     }
 
     /// As `Notification::RaiseSize`, to [`LAST_SIZE`].

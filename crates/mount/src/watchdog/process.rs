@@ -208,7 +208,7 @@ impl Watch<'_> {
         let Self { notices, kernel, .. } = *self;
         self.gate.get().inspect(|gate| gate.shut());
         let has_all_requests = !self.oldest_kernel && kernel.resend_requests();
-        let unseen_until = now() + WAIT_FOR_UNSEEN;
+        let (unseen_until, has_gate) = (now() + WAIT_FOR_UNSEEN, self.gate.get().is_some());
         let (drop_pages, fork) = (|inode| kernel.drop_pages(inode), || self.fork());
         // In this order, or the last page would show zeros past the true end, and a seek the size that hides it.
         let hide_end = |inode| {
@@ -218,6 +218,10 @@ impl Watch<'_> {
                 0 => thread::sleep(unseen_until.saturating_duration_since(now())),
                 _ => block_until_run(thread),
             });
+            // A seek that needed no request has that lock. So may a call that never ends, and only the gate can wait for that.
+            if has_gate {
+                kernel.await_lock(inode);
+            }
             kernel.hide_end(inode);
             is_heard
         };

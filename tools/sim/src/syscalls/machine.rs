@@ -230,6 +230,7 @@ impl allmend_fuse::Kernel for Machine {
         let ((message, unreadable), device) = (notification.to_bytes(), self.device.clone());
         let outcome = device.notify(message, unreadable).map(move |outcome| match (outcome, notification) {
             (Ok(()), _) | (Err(Errno::FAULT), Notification::RaiseSize(..)) => true,
+            (Err(Errno::NOTDIR), Notification::AwaitLock(_)) => true,
             (Err(Errno::NOENT), _) | (Err(_), Notification::Prune(_)) => false,
             (Err(_), _) if device.is_aborted() => false,
             (Err(errno), notification) => panic!("the kernel refused {notification:?}: {errno}"),
