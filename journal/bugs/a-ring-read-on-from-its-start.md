@@ -1,6 +1,6 @@
 # On Linux 6.18, io_uring read the same bytes again and again
 
-Fixed for reads and writes at an offset. Open for reads and writes at the descriptor's position.
+Fixed for reads and writes at an offset. Those at the descriptor's position are refused where they would do harm, as far as the node can see.
 
 ## How it showed
 
@@ -40,11 +40,27 @@ A debug build on a quiet machine with 6.18, for 100 bytes by a ring, with an eig
 `poll` and `select` on a file now ask the node on those kernels. So does each of the 128 tries that a ring makes before it leaves a write without `O_DIRECT` to a worker: **such a write took 20 ms, where it had taken 1.1**
 (a debug build, beside other tests). No answer ends those tries sooner, and `ENOSYS` would end all polls for good. Plain reads and writes pay nothing.
 
+## At the descriptor's position
+
+A ring's read or write at offset -1 does not move the position on 6.18, since `kiocb_done` copies it from the same `ki_pos`. So the next write overwrites the last.
+
+| Option | Outcome |
+|---|---|
+| Move the position from the node, by `pidfd_getfd` and `lseek` | Not built. `kiocb_done` stores the old one after the reply. |
+| Keep a position in the node | Not built. It hears of no `lseek`, and a look would decide where bytes go. |
+| Agree to `FUSE_ASYNC_DIO` | Not built. An operation that completes later stores no position at all. |
+| Refuse every such operation | Not built. One that is alone does no harm, and a mended kernel of the same FUSE version would lose them all. |
+| Refuse with `EOPNOTSUPP`, after which libuv does without the ring | Not built. Its plain write would go to the same wrong position. |
+| **Refuse with `ESPIPE` the one that goes back** | Chosen (`calls/positions.rs`). |
+
+A request that falls inside its descriptor's last run of reads or writes costs a look at the ring. It is refused if an entry without an offset fits it, and none with an offset does. A wrong look costs an error, and never a byte.
+A program that seeks back and then uses offset -1 is refused too, on those kernels.
+
 ## What is left
 
-- **A ring's read or write at offset -1 does not move the descriptor's position** on 6.18, as a probe showed. No reply can move it.
+- **A plain `read` or `write` after a ring's at offset -1 still starts from the old position.** It cannot be told from one after an `lseek`. The same goes for an entry that cannot be seen, and for a read that a worker makes unannounced.
 - Without the right to read stacks, a new read can be taken for the continuation of another that covers its offset, if one thread submits them together. With that right it takes a linked read.
 
 ## Test
 
-`reads_across_the_end_of_a_file_get_its_bytes_once`, in `exactness::rings`, fails on 6.18 without the fix. So does `a_write_that_finds_the_volume_full_half_way_overwrites_none_of_its_own_bytes`. With it, all of `exactness::rings` and `exactness::pins` passed there, and the two long reads 8 times of 8.
+`transfers_at_the_position_follow_each_other_or_are_refused` tests the refusal. `reads_across_the_end_of_a_file_get_its_bytes_once`, in `exactness::rings`, fails on 6.18 without the fix. So does `a_write_that_finds_the_volume_full_half_way_overwrites_none_of_its_own_bytes`. With it, all of `exactness::rings` and `exactness::pins` passed there, and the two long reads 8 times of 8.

@@ -1,6 +1,6 @@
 # A seek on a node that was leaving found an end at 2^62
 
-**Fixed in part.**
+**Fixed,** but on a killed node without a read gate, and probably on Linux 6.19.
 
 ## How it showed
 
@@ -24,12 +24,29 @@ At first it waited 0.2 s for each seek from outside the node's PID namespace, ho
 
 Until that thread has run, reads on the dead mount wait at the [read gate](../decisions/read-gate.md). Without one, `sendfile` finds the file's old end. That is usually some milliseconds, and 0.2 s for a caller from outside the node's PID namespace.
 
-## What is left
+## A seek that needs no request
 
 Until there was the gate, the watchdog waited for 10 s at most, or a starved thread would have left `sendfile` the old end for ever. It now has no limit.
-By reading, a seek that needs no request can see 2^62 too, if its thread loses the processor in the few instructions between the kernel's look at the timeout and its look at the size. The node never hears of that seek.
+By reading, a seek that needs no request could see 2^62 too, if its thread lost the processor between the kernel's look at the timeout and its look at the size. The node never hears of that seek.
+It takes a kernel that preempts itself, or a stalled virtual processor, and nobody has seen it.
+
+But such a seek has the inode's lock (`fuse_file_llseek`). So the size is now raised only once the attributes have expired and that lock has been had.
+
+| Way to the lock | Outcome |
+|---|---|
+| A seek of the node's own | Not built. It needs an `open`, which a dead node cannot answer. |
+| `FUSE_NOTIFY_DELETE` with a wrong child | Not built. It needs a name, and drops the dentry. |
+| **To invalidate an entry *in the file*** | Chosen. `fuse_reverse_inval_entry` locks the inode before it sees that this is no directory. |
+
+A patch for 6.19 moved that lock behind the check, so 7.3 was expected to fail the test, and passes it. Which releases between lack the lock is not known.
+
+The lock may also be held by a call that never ends. Behind the gate reads then wait, and fail after 5 s. Without a gate they would find the old end for good, which is worse than this race. So the watchdog waits only if there is one.
+A node that leaves waits 25 s for such a call, and then stops as in a crash. At first it did so also for an append whose last piece never comes, which `a_node_leaves_though_the_rest_of_an_append_is_in_memory_that_never_comes` showed.
+An append that is seen between its pieces has the lock itself, so no seek has, and the node does not wait.
 
 ## Test
+
+`no_end_is_hidden_while_a_seek_could_be_about_to_read_it` has a write keep the lock in the seek's place, for a kill and for a leave. It fails without the wait.
 
 `while_a_node_leaves_no_seek_finds_the_size_that_hides_the_end` and `as_a_node_is_killed_no_seek_finds_the_size_that_hides_the_end`, in `tests/coherence/stale_pages.rs`. Without its fix the first failed in 2 of 3 runs.
 [seek_as_its_node_is_killed.py](../../tests/known-bugs/bytes/seek_as_its_node_is_killed.py) failed with seekers that are starved, while there was that limit.

@@ -1,6 +1,6 @@
 # A running program was kept from writers on its own node only
 
-Open for leases, and where execute bits are cleared meanwhile.
+Open for leases.
 
 ## How it showed
 
@@ -20,7 +20,15 @@ A starter asks the table who has done so, and asks those. It remembers that ther
 
 ## What was tried
 
-Only files with an execute bit are guarded, or every shared log would pay for it. So a program whose bits are cleared while it runs can be written.
+Only files with an execute bit are guarded, or every shared log would pay for it. So a program whose bits were cleared while it ran could be written.
+
+| Option | Outcome |
+|---|---|
+| Ask at the `chmod`, and refuse it | No file system does. Not built. |
+| Have those who run it register at the `chmod`, as writers do below | Not built. Every writer of every file would have to ask the table. |
+| **Mark the inode** | Chosen. Whoever takes the last execute bit sets a flag, and asks nobody. Writers treat such a file as a program, and the first that finds nobody running it clears the flag. |
+
+That costs a former program one exclusive lock and one commit, at its next `open` for writing. An older release keeps the flag without heeding it, so it needs no feature.
 
 A writer used to be unknown from the time when another node set them until its next write. Now a `chmod` or an ACL that gives a file its first execute bit has the nodes that have it open register first (protocol 10).
 So only that change waits for a silent node, and no shared log does.
@@ -42,7 +50,7 @@ So to refuse read leases is to refuse every program that anybody on the node is 
 ## Test
 
 `a_running_program_is_kept_from_writers_on_every_node_until_it_ends` and `a_program_does_not_start_while_another_node_has_it_open_for_writing`, in `tests/coherence/sharing.rs`.
-`a_file_that_is_being_written_does_not_start_once_another_node_has_made_it_executable` is there too. For the rest, `a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing`, in `open_bugs.rs`.
+`a_file_that_is_being_written_does_not_start_once_another_node_has_made_it_executable` is there too, and `a_running_program_is_kept_from_writers_though_it_has_lost_its_execute_bits`. For the rest, `a_lease_is_refused_for_a_file_that_another_node_has_open_for_writing`, in `open_bugs.rs`.
 
 ## Cost
 

@@ -12,7 +12,7 @@ Two nodes appended records of 600 segments of 10 bytes with `O_APPEND`. Most had
 
 ## Fix
 
-[The lock stays for the rest of the call, or that ends short](../decisions/appends-in-pieces.md). A killed caller's pieces are [taken back](../decisions/appends-in-pieces.md#taking-a-killed-append-back). What follows is the first fix, which that replaced.
+[The lock stays for the rest of the call, or that ends short](../decisions/appends-in-pieces.md). To [take a killed caller's pieces back](../decisions/appends-in-pieces.md#taking-a-killed-append-back) was tried, and lost data. What follows is the first fix, which that replaced.
 
 A request does not say that more will follow, so the node looks at the call behind every append of 256 bytes or more. If that has more, and 1 MiB at most, the node
 takes the rest from the caller's memory and writes it all at once. The later requests are only answered (`calls/pieces.rs`). It does the same for a write at the end through a

@@ -1,6 +1,6 @@
 # The read gate breaks a write lease, and fails the read
 
-**Open.** It came with the gate, after `4eb8f01`.
+**Fixed where `/proc` shows the lease.** It came with the gate, after `4eb8f01`.
 
 ## How it showed
 
@@ -12,15 +12,36 @@ To hand a read that [the gate](../decisions/read-gate.md) holds up to the node, 
 
 ## What could be done
 
-None of these has been built.
-
 - An open that may block would wait 45 s for the lease's holder, who is asleep in that very read.
 - `fanotify_init` takes no `O_PATH`, and a group that reports file handles gets no permission events.
 - To close a group lets its reads go on with no open. The node would have to make a new group after each lapse and pass it to the watchdog. It would still learn of each bind mount only by taking an event.
 
 A probe on tmpfs under 7.3 tried the last two. `O_PATH` and the access mode 3 both give `EINVAL`. To take the event gave `SIGIO` and `EPERM`. To close the group let the read go on within 8 ms, with its lease whole.
-So that route works for a lapse, and is still to be built. For a new bind mount it does not: only the event's descriptor says which mount to mark.
+That seemed to leave new bind mounts out, since only an event's descriptor says which mount to mark. But the lease's own descriptor says so too.
+
+## Fix
+
+Before it takes any read, the node looks for write leases on its file system in `/proc/locks`. If one is held through a mount that the gate is shut for, it makes a new group that is open for that mount, and closes the old one.
+That look decides only how the reads are let go.
+
+A group ends with its last descriptor, and the node, its watchdog and its supervisor each had one. They now share a socket that is connected to itself, with the group in flight in it. Each peeks when it needs the group, so the node alone can replace it, and tells nobody.
+
+Three things in `fsnotify` shaped the rest:
+
+- A read that is let go meets the groups that come later in the kernel's order, and sees no mark of its mount that is newer than itself. So it would be held again by the new group. That therefore takes the class that comes first.
+  If the old one has that already, an interim group of the later class stands between the two.
+- **The close of a group waits for every read that is waiting at an earlier one.** The first version closed it on the thread that served the new group, and hung for good beside a second reader. A thread apart now does that.
+- The lease must be seen after the new group is made and before the old one ends, or a read that began in a pause would go on unchecked.
+
+## Cost
+
+Nothing on a read that is not held up. One that is waits for a reading of `/proc/locks` too.
+
+## What is left
+
+- `/proc/locks` names only the process that took the lease, and only in the node's PID namespace. A lease that is taken between the look and the taking of the reads is missed too.
+- By reading, a node that dies between two system calls of a replacement can leave the socket to close its groups in the wrong order, which would hang the watchdog's exit.
 
 ## Test
 
-`a_read_that_the_gate_holds_up_keeps_its_write_lease`, in `tests/open_bugs.rs`, is expected to fail.
+`a_read_that_the_gate_holds_up_keeps_its_write_lease`, in `tests/coherence/silent_kernel.rs`: twelve new mounts and four pauses, beside another reader. Without the fix its first job dies of `SIGIO`.

@@ -54,15 +54,20 @@ The kernel withdraws the request of a killed caller unless the node has read it,
 | Finish it from a copy of the caller's memory | Not built. A look would supply bytes again. |
 | Gather the pieces, and write at the last | Not built, as above. A full volume would also fail a call whose first pieces had been counted. |
 | Take back only a piece whose request was interrupted | Not built. It needs no look, but misses every kill between two requests. |
-| **Cut the file back, if nobody can know of the pieces** | Chosen (`calls/taking_back.rs`). |
+| Cut the file back, if nobody can know of the pieces | Built, in *Take back the first pieces of an append whose caller was killed*, and taken out again. |
+| **Leave them,** as ext4 does | Chosen. |
 
-The cut comes before the next write, close, sync or recall. It takes a caller that has died within 3 s of its last piece, and whose whole buffer was private and readable, so that nothing else could end its call.
-The lock must have stayed, and no reply may have given the file's bytes or size. The file system cuts only if the size is still the pieces' end. Otherwise they stay: a record that a reader has seen must not vanish.
+The cut came before the next write, close, sync or recall. It took a caller that has died within 3 s of its last piece, and whose whole buffer was private and readable, so that nothing else could end its call.
+The lock had to have stayed, and no reply could have given the file's bytes or size.
 
-In `jobs_that_are_killed_while_they_append_many_segments_leave_whole_records`, 40 kills leave no part. The first version took only anonymous memory for safe, and left a part in 6 runs of 7, in the first round:
-Python keeps short strings in its program's data, which is a mapping of a file. A private mapping can end before the buffer does, so a short write from one could be taken back if its caller is then killed within 3 s, with nothing closed or read.
+In its test, 40 kills left no part. The first version took only anonymous memory for safe, and left a part in 6 runs of 7, in the first round:
+Python keeps short strings in its program's data, which is a mapping of a file. So the second version took any private mapping.
 
-It costs a reading of the caller's `maps` for each append of several pieces. After a kill, a node that is waiting to append can wait a second more, as for any truncate. A node's death can still leave a part.
+**That lost data.** A private mapping can end before the buffer does, and the call then returns a short count by itself. A job was told of 5,120 bytes, was killed, and the file had none of them
+(`what_a_short_append_has_counted_stays_though_its_caller_is_then_killed`). To go back to anonymous memory would not do: another thread can unmap that after the look, and to see a caller dead never says whether it died in the call or after it.
+
+By reading, the cut could also remove what a reader had seen. A `read` takes no turn with changes, so one that came while the cut waited for its transaction got the pieces. `SEEK_HOLE` told their end unnoticed.
+Every new way to read had to report itself, and two were added within the hour. The rule that this broke is that a look at a caller may decide how long the node waits, and never what a file holds.
 
 ## The kernel's setting
 

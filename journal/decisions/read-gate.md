@@ -46,7 +46,7 @@ The caller's processor time, on two mounts of one release build, of which one ha
 
 So a read costs about 0.1 µs more. That is little beside a request, but will show once reads are served from the page cache. What the marks add to an `open` is lost in the difference between the two nodes.
 
-Each node takes one of root's 128 fanotify groups, and does without the gate if none is left. The gate [breaks a write lease](../bugs/the-gate-breaks-a-write-lease.md).
+Each node takes one of root's 128 fanotify groups, and does without the gate if none is left. The group is replaced where it would [break a write lease](../bugs/the-gate-breaks-a-write-lease.md).
 
 ## Test
 
