@@ -11,13 +11,14 @@
 //! | `format-2-worn-half-repaired` | the mark of an unfinished repair |
 //! | `format-2-features` | `stated-leases` and a heartbeat's terms, `drain-marks` and a mark, `sector-bypass` and a bypass, `retired-blocks` and such a block |
 //! | `format-2-features-half-repaired` | those features with the mark of an unfinished repair |
-//! | `format-2-quotas` | `quotas`, and one on `shots` whose counters are in the journals; `racks` and `early-fences` |
+//! | `format-2-quotas` | `quotas`, and one on `shots` whose counters are in the journals; the flags of `racks` and `early-fences` |
 //! | `format-2-quotas-half-repaired` | those with the mark of an unfinished repair |
+//! | `format-2-wide` | over 1,024 slots, the traits of `racks`, and the terms of `early-fences` |
 //!
 //! When the format gains a feature, teach `freeze_a_volume` to use it, and add a volume:
 //!
 //! ```text
-//! ALLMEND_FREEZE=NAME cargo test -p allmend --test system formats -- --ignored
+//! ALLMEND_FREEZE=NAME cargo test -p allmend --test system freeze_a_volume -- --ignored
 //! ```
 
 use std::fs::{self, File};
@@ -275,4 +276,39 @@ fn freeze_a_volume() {
     farm.mount(0);
     farm.shell("cd 0; cmp punched punched.due; cmp zeroed zeroed.due");
     images.iter().for_each(|image| fs::write(image.with_extension("txt"), farm.shell(LIST)).unwrap());
+}
+
+#[test]
+#[ignore = "it adds a volume to the repository"]
+fn freeze_a_wide_volume() {
+    let image = specimens().join(format!("{}.qcow2", std::env::var("ALLMEND_FREEZE").unwrap()));
+    assert!(!image.exists(), "a frozen volume is never replaced");
+    let mount_options = vec!["--rejoin", "--rack", "r1"];
+    let farm = Farm::unformatted(Setup { size: "4400M", mount_options, ..Setup::default() });
+    farm.must(["mkfs", &farm.url(), "--slots", "1026", "--journal-size", "4M"]);
+    let nodes = [0, 1].map(|node| farm.mount(node));
+    farm.shell(POPULATE);
+    farm.shell("sync 0 1");
+    fs::write(image.with_extension("txt"), farm.shell(LIST)).unwrap();
+    // A node that was killed would be replaced at once.
+    nodes.iter().for_each(|node| node.signal_node(rustix::process::Signal::STOP));
+
+    farm.shell(&format!("qemu-img convert -O raw {} ../raw", lun(&farm)));
+    let raw = File::options().read(true).write(true).open(farm.dir().join("raw")).unwrap();
+    let sector = |offset| {
+        let mut bytes = [0; SECTOR_BYTES];
+        raw.read_exact_at(&mut bytes, offset).map(|()| bytes).unwrap()
+    };
+    let superblock = Superblock::decode(&sector(0)).unwrap();
+    let (volume, slot) = (superblock.volume, Slot(1));
+    let control = Control::decode(&sector(superblock.control_offset(slot)), volume, slot.0).unwrap();
+    let heartbeat = Heartbeat::decode(&sector(superblock.heartbeat_offset(slot)), volume, slot.0).unwrap();
+    assert!(superblock.is_wide() && control.traits.rack().is_some() && heartbeat.terms.patience_ms > 0);
+    for ring in [0, 1].map(|slot| superblock.journal_area(Slot(slot))) {
+        raw.write_all_at(&vec![0; (3 << 20) - BLOCK_BYTES], ring.start + (1 << 20)).unwrap();
+    }
+    farm.shell(&format!(
+        "qemu-img convert -c -f raw -O qcow2 -o cluster_size=4096 ../raw {}",
+        image.display()
+    ));
 }
