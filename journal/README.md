@@ -15,6 +15,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [read-gate](decisions/read-gate.md): fanotify holds up the reads that a silent node's kernel would answer by itself.
 - [slot-protocol](decisions/slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
 - [rejoining](decisions/rejoining.md): a mount that outlives its node: the model's rules, what a job is, and what keeps jobs from failing.
+- [early-fences](decisions/early-fences.md): a node that will rejoin states a short patience and lease, and more when it is late.
+- [crowds](decisions/crowds.md): a thousand nodes: unrest, witnesses, a clerk, one reset for all, and 2,048 slots.
 - [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.
 - [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [choosing-paths](decisions/choosing-paths.md): two paths in use, and spares that stay logged in.
@@ -210,6 +212,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A node that waited for a held write of its own recovered nobody](bugs/a-draining-guardian-recovered-nobody.md)
 - [A fence missed a write that its victim was draining](bugs/a-fence-missed-a-write-that-its-victim-was-draining.md)
 - [A node that knew of its fence did not stop until it had the disk back](bugs/a-fenced-node-waited-for-the-disk-to-stop.md)
+- [A fenced node could not hear of its fence](bugs/a-fenced-node-could-not-hear-of-its-fence.md)
 - [A fenced node's counters showed under its fencer's address](bugs/a-fenced-nodes-counters-moved-to-its-fencer.md)
 - [A file handle from another mount opened another file](bugs/a-file-handle-opened-another-file.md)
 - [A node aborted when it could not write its log](bugs/a-full-log-aborted-every-node.md)

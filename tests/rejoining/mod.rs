@@ -7,4 +7,5 @@ mod names;
 mod rig;
 mod supervisor;
 mod survivors;
+mod timed;
 mod upgrades;

@@ -1,0 +1,66 @@
+# A thousand nodes: breaking the loops that feed themselves
+
+## The problem
+
+On 12 cores, mounting 1,024 nodes at once fenced 193 healthy ones. After all were killed, none had mounted in 35 s, and the disk had been reset 659 times. One node that was cut off held up a reader for 6.4 s at 256 nodes. Three loops fed themselves:
+views delay heartbeats, which bring more views; a survey connects every pair; and fencers reset the disk against each other.
+
+The simulator could show none of it, since computing took no time there. It now has *processors* (`env/src/sim/processor.rs`): 32 hosts share one, in slices of 3 ms, and each poll of a task costs 50 µs. The disk has one too, and takes 2 to 4 ms.
+The tests are in `cluster/tests/simulated/crowds.rs`. They have no file system; each node calls three others at every view, in place of the lock table.
+
+**The roofline** is the view. One costs each node about 30 polls, so 32 nodes to a processor can follow about 20 views a second. Whatever needs a view for each of 64 deaths takes seconds.
+
+## What each change gains
+
+Seed 0, in virtual time. Each row takes out one change and leaves the rest.
+
+| Without | Test | Then | With it |
+|---|---|---|---|
+| the stretching of timeouts (`detection/unrest.rs`) | 256 nodes, on processors of up to 7 times the usual cost | a healthy node is fenced after 44 s, before all have mounted | all mounted in 15 s, and none fenced at up to 31 times |
+| the lateness in heartbeats, as a sign of unrest | the same | not all are trusted after 60 s | the same |
+| a late node's longer patience | the same | mounted in 48 s, and later two fenced | the same |
+| witnesses (`detection/survey/`) | 256 nodes, split 129 to 127 | 48.5 s, 386 views, 15,000 new connections | 2.5 s, 29 views, 1,300 |
+| the clerk (`detection/clerk.rs`) | 64 of 1,024 paused | 2.74 s, 86 views | 0.82 s, 11 views |
+| one reset for all (`recovery/fence.rs`) | 64 of 256 lose power, on a disk whose only proof is a reset | 64 resets | 3 |
+| | a blackout of 1,024, on a disk that cannot list so many names (an earlier run, without the clerk too) | 1,024 resets | 2 |
+| waiting for a fencer that beats (`recovery/fencer.rs`) | a fencer is held up for 5 s | a reset | none |
+
+1,024 simulated nodes mount at once in 5 s, and in 4 s after a blackout. A split of 513 from 511 took 8.5 s and left the larger side whole.
+
+## Suspicion
+
+The prototype stretched the timeouts by the number of suspects that clear themselves. That is kept, counting each node once so that one sick machine stretches nothing. **It was not enough.** A slow node needs three round trips to clear itself, and loses
+the race for the view meanwhile. So 150 suspects cleared at four a second, the evidence faded faster than it came, and the same nodes were suspected again. A measure of overload must not need the view. Each heartbeat now says how late its writer has been, and a watcher
+that is about to suspect a late node reads 64 of them. Only lateness far beyond its own counts, since a stall of the disk makes everybody late and is the watch clock's business.
+
+Having the clerk clear suspects was weighed and dropped. A recovery relies on only the node itself being able to.
+
+**Two acts on stale evidence** were found by the same test, and both were old. A watcher that kept losing the race for the view went on trying for seconds, and then accused a node that had long cleared itself. And it gave its verdicts after that, on readings from before:
+a node was fenced 5 s after it had begun to beat again. Verdicts now follow the reading at once, and an accusation is dropped after eight lost races.
+
+## The survey
+
+Each node calls 16 witnesses, the next slot among them, and those who keep it waiting. The old judge evicted the node with the most cuts, again and again. On a sample that wears down both sides of a nearly even split. Connected components do not do either:
+one node that reaches both sides, or one answer from before the cut, makes them one. So a side is grown from a seed, by the node whose links to it are whole by the widest margin, and only those with a known cut to the winners go. The winning side then stays whole whatever the sample.
+
+Three wrong guesses, all at 1,024 nodes:
+
+- **Calling 48 more witnesses whenever some did not answer.** The new calls counted as unanswered at once, so nodes of both sides stepped back, cleared themselves and made unrest. There was no verdict in 15 s. More are called only in a cluster of up to 65, or by a node that has hardly found its side.
+- **Every node read the heartbeats of all who kept it waiting,** at each tick. In a split that is dozens of scattered sectors for each node. During a survey it reads only those that it watches.
+- **The judge was on the losing side, and evicted itself** with the first 48. The verdict came 2 s later from the next judge. Meanwhile losers had begun to recover losers, were evicted in turn, and cost six resets. A judge now goes last, and no recovery of the evicted begins while the survey is open.
+
+## Fencers
+
+A fencer's note was a random number. It now says where its writer beats, with no change of the format, so a second fencer waits up to 10 s for one that lives.
+A reset proves every fence whose key had gone before it. Fencers that need one wait for a random time, drawn so that few are early, and the first records all.
+
+## 2,048 slots
+
+The tables of sectors could have doubled in place. But the stand-ins, and all that a repair reads without a superblock, have the same place on every volume. So a *wide* volume has a second set of tables after those, and any other is laid out as before.
+The default stays 256 slots, since every mount reads every control sector. Journals take an eighth of the disk at most, unless the slots asked for do not fit that at 4 MiB each; `mkfs` says so if they take a quarter.
+
+## What is left
+
+- Nodes that cannot rejoin still cost a view each to be declared void, so 64 of 1,024 take 4 s. The clerk cannot write those: each must be the very next view after its mark.
+- Heartbeats in the lobby hide each other when a thousand nodes share its 224 sectors. A fencer there counts as alive if anybody beats in its sector.
+- With one cut link in a large cluster, the judge sees only that link, and may evict the sounder end.

@@ -1,0 +1,44 @@
+# Fencing early those that can rejoin
+
+## The problem
+
+A pause cost the other nodes 3.0 s, a loss of power 1.5 s and a partition 3.6 s. The fence and the replay were under 20 ms of that. The rest was patience, because a fence ended every job on its node.
+[With `--rejoin`](rejoining.md) it mostly does not. The aim is 0.5 s for a death and 1 s for a partition, with no wrong fence under load, and no change for other nodes.
+
+## The floor
+
+A dead node's locks cannot go before its lease is out, and the lease's margin of 200 ms covers a kernel timeout that starts late and the dropping of 50 MiB of pages. It was not touched.
+So the floor is the lease plus 200 ms from the last heartbeat, and 0.5 s allows a lease of 250 ms and 50 ms for the rest. Everything else must fit *inside* those 450 ms:
+
+| ms after the last heartbeat | |
+|--:|---|
+| 125 | The watcher reads the heartbeat, and probes. |
+| 250 | Suspect. The notice of 180 ms begins. |
+| 350 | Fence and replay. |
+| 450 | The lease is out, and the node is gone. |
+
+The prototype wrote a heartbeat every 50 ms, which doubled the idle traffic. That buys nothing here: the worst case is a death just after a heartbeat, at any interval. It stays at 100 ms.
+
+## The rules
+
+- **A node states its own patience,** in each heartbeat. Guardians go by that, so both kinds of node can share a volume.
+- **It must have fallen silent on the disk and the network at once.** The prototype shortened `--fence-after`, and with it the time of a node that had lost only the disk. A node that has once answered without the disk keeps the patience
+  of a failover. Otherwise one lost packet in a minute of failover would fence it.
+- **A late node asks for more:** 100 ms plus four times its recent lateness. Its guardian allows as much for its own, which covers a switch that stalls for everybody. Without the first, the test of a node that is starved more and more fails, and so does that of overloaded processors (two of 256 fenced).
+- **Never in times of [unrest](crowds.md), and not while a node mounts or leaves.**
+- **A partition ends early only if it is clean:** each loser has itself reported, after five turns of its event loop, that it reaches nobody of a side with at least half of the members. One cut link, or a failure of the whole network, keeps the 2 s.
+  The prototype had a node evict itself when four neighbours did not answer, which in a nearly even split cost the winning side nodes.
+
+## What went wrong on the way
+
+- **The notice was counted from the wrong view.** A recovery ended 180 ms after the *latest* view before the fence, not after the one that began the suspicion. With 700 ms in hand nobody had seen it. When a rack died, it added 138 to 201 ms to each recovery.
+  A node now remembers since when each suspect has been one, and starts again if it has skipped a view.
+- **A death between a heartbeat and its announcement** took 536 ms, in one seed of 24. The lease is then counted from the watcher's first look, which came on a grid of 50 ms. The first guess was the opposite case, an announced heartbeat that never landed; that was mended too, and was not it.
+  A watcher now looks at the very moment that a heartbeat is overdue. Each announcement puts its alarm off, so this wakes no idle node.
+- **Four times the lateness was too little** without the 100 ms: a node that had just been paused for 200 ms was fenced in a pause of 350.
+- **A healthy node was fenced while it mounted,** when 256 processes started on three cores. It logged nothing for 1.8 s, most likely because its thread was in the kernel. Lateness gives no warning of the first such stall, so a node now says beforehand that it is going to mount.
+
+## Not built
+
+- Fencing early only if somebody waits. It would spare idle farms a fence, but every kind of wait would have to say so, and at 40,000 operations a second somebody always does.
+- A shorter lease during a survey, which would take about 150 ms off a partition.
