@@ -181,6 +181,7 @@ impl Requests {
 
     fn read(&self) -> Result<Bytes, Errno> {
         let buffer = &mut self.buffer.borrow_mut();
+        make_room(buffer);
         read_into(&self.device, buffer)?;
         let request = self.noted(take_request(buffer));
         self.spend(workload::cost_of_write(request.len()));
@@ -214,10 +215,19 @@ fn has_spare_processors() -> bool {
     procfs::runnable_threads().is_some_and(|threads| threads < allmend_env::threads::processors())
 }
 
+/// Gives `buffer` room for any request. If that lies in fresh huge pages, they are cleared now, and not while others wait.
+pub fn make_room(buffer: &mut Vec<u8>) {
+    if buffer.capacity() == 0 {
+        buffer.reserve_exact(REQUEST_BYTES_MAX);
+        for end in [0, REQUEST_BYTES_MAX - 1] {
+            std::hint::black_box(buffer.spare_capacity_mut()[end].write(0));
+        }
+    }
+}
+
 /// Replaces what `buffer` holds with the next request. It fails with `AGAIN` if none waits, and `NODEV` if none will come.
 pub fn read_into(device: &OwnedFd, buffer: &mut Vec<u8>) -> Result<(), Errno> {
     buffer.clear();
-    buffer.reserve_exact(REQUEST_BYTES_MAX);
     loop {
         match rustix::io::read(device, spare_capacity(buffer)) {
             Err(Errno::INTR | Errno::NOENT) => {}

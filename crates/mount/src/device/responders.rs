@@ -24,7 +24,7 @@ use rustix::io::Errno;
 use zerocopy::FromBytes;
 
 use super::order::Order;
-use super::requests::{read_into, take_request};
+use super::requests::{make_room, read_into, take_request};
 use super::senders::send_now;
 use super::workload::{cost_of_read, cost_of_write};
 
@@ -117,7 +117,11 @@ impl Spell {
     fn respond(&self, thread: usize, waiter: &OwnedFd) {
         let Means { device, offers, note_request } = &self.means;
         let (mut buffer, mut told, mut saved) = (Vec::new(), 0, Duration::ZERO);
-        while self.order.begin_read(thread) {
+        loop {
+            make_room(&mut buffer);
+            if !self.order.begin_read(thread) {
+                return;
+            }
             if let Err(errno) = read_into(device, &mut buffer) {
                 self.order.end_read(thread, None);
                 if errno != Errno::AGAIN {

@@ -11,8 +11,8 @@ use allmend_env::{Instant, now};
 const PERIOD: Duration = Duration::from_millis(2);
 /// During one, the savings are added up for this long.
 pub const REVIEW: Duration = Duration::from_millis(20);
-/// A thread that has made so many requests in a row is taken to be the only caller.
-const ALONE_MIN: u32 = 4;
+/// A thread that has made every request for this long is taken to be the only caller.
+const ALONE_MIN: Duration = Duration::from_millis(10);
 
 /// A smaller write takes longer to hand over than to copy.
 const WRITE_BYTES_MIN: usize = 128 << 10;
@@ -32,9 +32,10 @@ pub fn within_reason(took: Duration, bytes: usize) -> Duration {
     took.min(3 * cost_of_read(bytes))
 }
 
-/// What it takes to receive a request of so many `bytes`, if that is more than to have it handed over.
+/// What it takes to receive a request of so many `bytes`, if that is more than to have it handed over. It counts twice,
+/// since every other call waits for the whole of it.
 pub fn cost_of_write(bytes: usize) -> Duration {
-    if bytes < WRITE_BYTES_MIN { Duration::ZERO } else { cost_of_copy(bytes) }
+    if bytes < WRITE_BYTES_MIN { Duration::ZERO } else { 2 * cost_of_copy(bytes) }
 }
 
 /// Whether a spell is to go on that has `saved` so much in the time of a review.
@@ -45,8 +46,8 @@ pub fn is_worth_keeping(saved: Duration) -> bool {
 /// What the event loop has lately been asked.
 #[derive(Default)]
 pub struct Workload {
-    /// The thread that made the last request, and how many it has made in a row.
-    caller: (u32, u32),
+    /// The thread that made the last request, and since when it has made them all.
+    caller: (u32, Instant),
     since: Instant,
     spent: Duration,
 }
@@ -54,13 +55,13 @@ pub struct Workload {
 impl Workload {
     pub fn note_request(&mut self, thread: u32) {
         // The kernel's own, such as a `RELEASE`, name no thread.
-        if thread != 0 {
-            self.caller = (thread, if self.caller.0 == thread { self.caller.1.saturating_add(1) } else { 1 });
+        if thread != 0 && thread != self.caller.0 {
+            self.caller = (thread, now());
         }
     }
 
     pub fn has_one_caller(&self) -> bool {
-        self.caller.1 >= ALONE_MIN
+        self.caller.1.elapsed() >= ALONE_MIN
     }
 
     /// Notes work that a responder could have done. True if they are to take over.
