@@ -93,6 +93,20 @@ fn an_array_that_refuses_or_bars_readers_fails_no_read_and_is_seldom_asked_again
 }
 
 #[test]
+fn readers_that_have_filled_the_arrays_table_of_sessions_make_room_for_another_node() {
+    simulate(2, async || {
+        let array = new_array(1, Faults { sessions_max: 3, ..slow() });
+        let disk = mount(&array).await;
+        let lanes = stream(&disk, MIB);
+        until("one is refused", || sim::reached_counts().contains_key("a reader failed")).await;
+        sleep(ms(100)).await;
+        assert_eq!(disk.stats().read_sessions, 1);
+        registered(&array, FENCER).await;
+        assert_progress(&disk, &lanes).await;
+    });
+}
+
+#[test]
 fn reads_stay_right_while_controllers_come_and_go() {
     simulate(6, async || {
         let array = new_array(2, slow());

@@ -5,7 +5,8 @@
 //! the node doubt its disk ends them too.
 //!
 //! No read depends on them. If the array refuses the login, bars a session without a key, or is slow to answer, the node's own
-//! session reads instead, and none is tried for a while.
+//! session reads instead, and none is started for a while. Half of the others end too, since the array may be short of
+//! sessions, and another node may need one to mount or to log in again.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -29,9 +30,9 @@ const BYTES_MIN: usize = 256 << 10;
 /// Another reader is started when each has so many reads to do.
 const BUSY_READS: usize = 2;
 const ANSWER_MAX: Duration = Duration::from_secs(2);
-/// How long none is started after one has failed. That doubles until one has worked, since arrays log such things.
+/// How long none is started after one has failed. That doubles while they keep failing, since arrays log such things.
 const REST_MIN: Duration = Duration::from_secs(10);
-const REST_DOUBLINGS_MAX: u32 = 6;
+const REST_MAX: Duration = Duration::from_secs(640);
 
 /// The commands of one read, and who waits for their bytes.
 type Job = (Vec<Request>, oneshot::Sender<Result<Bytes>>);
@@ -42,8 +43,7 @@ pub(crate) struct Readers {
     count_max: usize,
     all: RefCell<Vec<Rc<Reader>>>,
     demand: Demand,
-    /// How many have failed since one last worked.
-    failures: Cell<u32>,
+    last_rest: Cell<Duration>,
     resting_until: Cell<Instant>,
 }
 
@@ -58,7 +58,7 @@ struct Reader {
     reads: Cell<usize>,
     last_used: Cell<Instant>,
     failure: Cell<Option<Error>>,
-    failed: Notify,
+    must_end: Notify,
 }
 
 /// Counts a read for as long as somebody waits for it.
@@ -89,7 +89,6 @@ impl Readers {
         let failure = match timeout(ANSWER_MAX, answered).await {
             Ok(Ok(Ok(data))) if data.len() == len => {
                 reached("a reader answered");
-                self.failures.set(0);
                 return reader.stands(session).then_some(data);
             }
             // The session will meet a bad sector too, and say so.
@@ -101,7 +100,7 @@ impl Readers {
         };
         reader.jobs.take();
         reader.failure.set(Some(failure));
-        reader.failed.notify_one();
+        reader.must_end.notify_one();
         None
     }
 
@@ -131,7 +130,7 @@ impl Readers {
         let outcome = tokio::select! {
             biased;
             _ = session.until(|| !reader.stands(&session)) => Ok(()),
-            () = reader.failed.notified() => reader.failure.take().map_or(Ok(()), Err),
+            () = reader.must_end.notified() => reader.failure.take().map_or(Ok(()), Err),
             outcome = reader.run(&session) => outcome,
         };
         reader.jobs.take();
@@ -139,13 +138,20 @@ impl Readers {
         if let Err(error) = outcome
             && now() >= self.resting_until.get()
         {
-            reached("a reader failed");
-            let rest = REST_MIN * (1 << self.failures.get().min(REST_DOUBLINGS_MAX));
-            self.resting_until.set(now() + rest);
-            if self.failures.replace(self.failures.get() + 1) == 0 {
-                tracing::info!("reading with fewer sessions for now, since the disk failed one: {error}");
-            }
+            self.rest_after(&error);
         }
+    }
+
+    fn rest_after(&self, error: &Error) {
+        reached("a reader failed");
+        let is_new = self.last_rest.get().is_zero() || self.resting_until.get().elapsed() >= REST_MAX;
+        if is_new {
+            tracing::info!("reading with fewer sessions for now, since the disk failed one: {error}");
+        }
+        self.last_rest.update(|last| if is_new { REST_MIN } else { REST_MAX.min(2 * last) });
+        self.resting_until.set(now() + self.last_rest.get());
+        let all = self.all.borrow();
+        all[all.len() / 2..].iter().for_each(|reader| reader.must_end.notify_one());
     }
 }
 
@@ -156,9 +162,9 @@ impl Reader {
         let paths = session.paths.borrow();
         let beside = paths.iter().filter(|path| session.is_carrier(path)).min_by_key(|path| count(path))?;
         let number = (0..=u8::MAX).find(|&free| others.iter().all(|other| other.number != free))?;
-        let (jobs, reads, failure, failed) = Default::default();
+        let (jobs, reads, failure, must_end) = Default::default();
         let (beside, epoch, last_used) = (beside.clone(), session.epoch.get(), now().into());
-        Some(Rc::new(Self { number, beside, epoch, jobs, reads, last_used, failure, failed }))
+        Some(Rc::new(Self { number, beside, epoch, jobs, reads, last_used, failure, must_end }))
     }
 
     fn is_ready(&self) -> bool {
