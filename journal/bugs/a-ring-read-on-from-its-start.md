@@ -42,7 +42,7 @@ A debug build on a quiet machine with 6.18, for 100 bytes by a ring, with an eig
 
 ## At the descriptor's position
 
-A ring's read or write at offset -1 does not move the position on 6.18, since `kiocb_done` copies it from the same `ki_pos`. So the next write overwrites the last.
+A ring's read or write at offset -1 does not move the position on 6.18, since `kiocb_done` copies it from the same `ki_pos`. So the next write overwrites the last. The answers to `POLL` did not cause this: `4eb8f01` overwrote a write of 100 bytes there in 3 runs of 3.
 
 | Option | Outcome |
 |---|---|
@@ -63,4 +63,4 @@ A program that seeks back and then uses offset -1 is refused too, on those kerne
 
 ## Test
 
-`transfers_at_the_position_follow_each_other_or_are_refused` tests the refusal. `reads_across_the_end_of_a_file_get_its_bytes_once`, in `exactness::rings`, fails on 6.18 without the fix. So does `a_write_that_finds_the_volume_full_half_way_overwrites_none_of_its_own_bytes`. With it, all of `exactness::rings` and `exactness::pins` passed there, and the two long reads 8 times of 8.
+`transfers_at_the_position_follow_each_other_or_are_refused` tests the refusal, and passed on 6.18 in 3 runs of 3. On 7.3 it passes either way. `reads_across_the_end_of_a_file_get_its_bytes_once`, in `exactness::rings`, fails on 6.18 without the fix. So does `a_write_that_finds_the_volume_full_half_way_overwrites_none_of_its_own_bytes`. With it, all of `exactness::rings` and `exactness::pins` passed there, and the two long reads 8 times of 8.
