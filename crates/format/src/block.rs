@@ -69,12 +69,16 @@ pub enum Damage {
 
 /// One metadata block.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Block(Rc<[u8; BLOCK_BYTES]>);
+#[allow(
+    clippy::redundant_allocation,
+    reason = "with the counts beside it, the allocator would round it up to 5 KiB"
+)]
+pub struct Block(Rc<Box<[u8; BLOCK_BYTES]>>);
 
 impl Block {
     /// A block of version 0 with a body of zeros, which is an empty one of every kind.
     pub fn new(kind: BlockKind, volume: VolumeId, addr: BlockAddr, owner: Owner) -> Self {
-        let mut block = Self(Rc::new([0; BLOCK_BYTES]));
+        let mut block = Self(Rc::new(Box::new([0; BLOCK_BYTES])));
         *block.header_mut() = Header {
             seal: Seal::default(),
             magic: MAGIC,
@@ -121,7 +125,7 @@ impl Block {
 
     /// Wraps an image unchecked. Only the header's accessors may be used on one from the disk.
     pub fn from_image(image: &[u8; BLOCK_BYTES]) -> Self {
-        Self(Rc::new(*image))
+        Self(Rc::new(Box::new(*image)))
     }
 
     /// The block as it is written home: with its seal.
@@ -145,7 +149,7 @@ impl Block {
 
     /// The whole image, to change.
     pub fn bytes_mut(&mut self) -> &mut [u8; BLOCK_BYTES] {
-        Rc::make_mut(&mut self.0)
+        Rc::<Box<_>>::make_mut(&mut self.0)
     }
 
     /// What the block holds. Always `Some` for a verified block.
