@@ -184,6 +184,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// The same, for a request in the name of user `uid`. That can be quicker to tell.
+    fn is_checking_as(&self, thread: u32, _uid: u32) -> LocalBoxFuture<'static, bool> {
+        self.is_checking(thread)
+    }
+
     /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them. Only if it
     /// `may_repeat` can the answer be [`Buffer::Repeatable`].
     fn buffer_of(

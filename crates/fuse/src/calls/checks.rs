@@ -19,7 +19,8 @@ use allmend_fs::{Attr, Error, Lookup, Permissions};
 
 use super::Adapter;
 use crate::cache::inodes::Inode;
-use crate::protocol::abi::NodeId;
+use crate::protocol::abi::{InHeader, NodeId};
+use crate::protocol::request::Request;
 
 /// How long a directory's attributes are waited for before the caller is looked at.
 const PATIENCE: Duration = Duration::from_millis(30);
@@ -35,14 +36,14 @@ pub enum Learnt {
 }
 
 impl Adapter {
-    /// The attributes of `inode`, or as much of them as `thread` needs if they are slow to come.
-    pub(super) async fn learn_attributes(&self, inode: &Inode, thread: u32) -> Result<Learnt, Error> {
-        let file = inode.file.id;
+    /// The attributes of `inode`, or as much of them as the sender of `request` needs if they are slow to come.
+    pub(super) async fn learn_attributes(&self, inode: &Inode, request: &Request) -> Result<Learnt, Error> {
+        let (file, InHeader { thread, uid, .. }) = (inode.file.id, request.header);
         if !file.is_directory() {
             return self.fs.getattr(file).await.map(Learnt::All);
         }
         // Whoever is shown a hot directory's times makes its owner confirm the changes that are on their way.
-        let is_check = self.fs.is_hot(file) && self.cache.kernel.is_checking(thread).await;
+        let is_check = self.fs.is_hot(file) && self.cache.kernel.is_checking_as(thread, uid).await;
         if is_check && let Some(rights) = Box::pin(self.rights_at_home(inode, thread)).await {
             return Ok(Learnt::Rights(rights));
         }

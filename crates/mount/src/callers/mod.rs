@@ -2,10 +2,10 @@
 
 pub mod descriptors;
 pub mod dialects;
+mod kept;
 pub mod priority;
 pub mod procfs;
 pub mod purposes;
 pub mod submissions;
 pub mod syscall;
-pub mod workers;
 pub mod writers;

@@ -16,6 +16,7 @@ use rustix::fs::{Mode, OFlags};
 use rustix::io::Errno;
 use rustix::process::{Pid, geteuid, test_kill_process};
 
+use crate::callers::kept::Kept;
 use crate::mountpoint::propagates;
 use crate::threads::spawn_blocking;
 
@@ -119,6 +120,18 @@ pub(crate) fn numbers(status: &[u8], name: &str) -> Option<Vec<u32>> {
 /// The process to which `thread` belongs.
 pub(crate) fn process_of(thread: u32) -> Option<u32> {
     numbers(&read(thread, "status")?, "Tgid:")?.first().copied()
+}
+
+/// See [`Kernel::is_ring_worker`](allmend_fuse::Kernel::is_ring_worker). Its name is read, since `stat` can wait for an `execve`.
+pub fn is_ring_worker(thread: u32) -> bool {
+    static NAMES: Kept = Kept::new("comm");
+    NAMES.read(thread, &mut [0; 8]) == Some(b"iou-wrk-")
+}
+
+/// Whether `thread` is in the user namespace that has every user (`PROC_USER_INIT_INO`).
+pub(super) fn is_in_first_user_namespace(thread: u32) -> bool {
+    std::fs::read_link(format!("/proc/{thread}/ns/user"))
+        .is_ok_and(|it| it.as_os_str() == "user:[4026531837]")
 }
 
 /// How many threads on this machine are running, or waiting for a processor.

@@ -11,6 +11,7 @@ use std::os::unix::fs::FileExt;
 use std::time::Duration;
 
 use crate::callers::dialects::{self, FOREIGN};
+use crate::callers::kept::Kept;
 use crate::callers::procfs::read;
 use crate::callers::submissions::{self, Operation, Submission, Submissions};
 use allmend_fuse::{Buffer, MappedPart};
@@ -42,13 +43,17 @@ pub(crate) type Call = (libc::c_long, [u64; 6]);
 /// A ring also starts operations as its thread returns from any call, whose registers still show. That counts as
 /// `io_uring_enter`, and so does the work of a ring's polling thread.
 pub(crate) fn registers(thread: u32) -> Option<Call> {
-    let line = call_line(thread)?;
-    let call = parse_registers(&line).map(|(call, place)| dialects::translate(thread, call, place));
+    let call = bare_registers(thread)?;
     let is_working_for_a_ring = match stack(thread) {
         Some(stack) => stack.contains("io_issue_sqe") && !stack.contains("io_wq_"),
         None => call.is_some_and(|call| moves_no_files_bytes(thread, call)),
     };
     if is_working_for_a_ring { Some((libc::SYS_io_uring_enter, [0; 6])) } else { call }
+}
+
+/// The same without the look at its stack, which takes ten times as long. The outer `None` says that it keeps running.
+pub(super) fn bare_registers(thread: u32) -> Option<Option<Call>> {
+    Some(parse_registers(&call_line(thread)?).map(|(call, place)| dialects::translate(thread, call, place)))
 }
 
 /// See [`Kernel::is_in_queued_try`](allmend_fuse::Kernel::is_in_queued_try). Without its stack, only a plain read is ruled out.
@@ -75,7 +80,8 @@ fn moves_no_files_bytes(thread: u32, (number, [fd, ..]): Call) -> bool {
 
 /// What `/proc` says of the call in which `thread` sleeps: nothing if it may not be looked at. `None` if it keeps running.
 fn call_line(thread: u32) -> Option<String> {
-    let line = || read(thread, "syscall").and_then(|it| String::from_utf8(it).ok()).unwrap_or_default();
+    static CALLS: Kept = Kept::new("syscall");
+    let line = || String::from_utf8_lossy(CALLS.read(thread, &mut [0; 256]).unwrap_or_default()).into_owned();
     once_asleep(line, || super::procfs::ticks_of(thread))
 }
 

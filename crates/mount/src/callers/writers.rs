@@ -8,12 +8,11 @@ use allmend_fuse::protocol::abi::TRANSFER_BYTES_MAX;
 use allmend_fuse::{Place, Transfer, Write, WriteCall};
 
 use crate::callers::dialects::FOREIGN;
-use crate::callers::procfs::read;
+use crate::callers::procfs::{is_ring_worker, read};
 use crate::callers::submissions::{Operation, Submission, Submissions};
 use crate::callers::syscall::{
     Call, Descriptors, Memory, is_worker, registers, registers_of_waiter, stack, submissions,
 };
-use crate::callers::workers::is_ring_worker;
 use crate::threads::spawn_blocking;
 
 /// See [`Kernel::write_call`](allmend_fuse::Kernel::write_call).

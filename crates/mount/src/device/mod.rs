@@ -39,7 +39,6 @@ use zerocopy::{FromBytes, IntoBytes};
 
 use crate::callers::priority::{LOAN, Loan};
 use crate::callers::procfs::{self, Procfs};
-use crate::callers::workers::Workers;
 use crate::callers::{purposes, syscall, writers};
 use crate::device::board::{Board, List};
 use crate::device::notifier::Notifier;
@@ -60,7 +59,6 @@ pub struct Device {
     timeouts: Timeouts,
     notifier: Notifier,
     procfs: Procfs,
-    workers: Workers,
     pub board: Rc<Board>,
     own_calls: OwnCalls,
     connection: Connection,
@@ -82,7 +80,6 @@ impl Device {
             timeouts: Timeouts::new()?,
             notifier,
             procfs,
-            workers: Workers::default(),
             board: Board::new()?,
             own_calls,
             connection,
@@ -225,7 +222,7 @@ impl Kernel for Device {
     }
 
     fn is_ring_worker(&self, thread: u32) -> bool {
-        self.workers.contains(thread)
+        procfs::is_ring_worker(thread)
     }
 
     fn uses_direct_descriptor(&self, write: Write) -> LocalBoxFuture<'static, bool> {
@@ -273,7 +270,11 @@ impl Kernel for Device {
     }
 
     fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || purposes::is_checking(thread));
+        self.is_checking_as(thread, 0)
+    }
+
+    fn is_checking_as(&self, thread: u32, uid: u32) -> LocalBoxFuture<'static, bool> {
+        let look = spawn_blocking(move || purposes::is_checking(thread, uid));
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
