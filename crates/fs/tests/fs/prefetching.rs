@@ -135,6 +135,32 @@ fn a_walk_that_reads_or_removes_finds_that_prepared_for() {
 }
 
 #[test]
+fn removing_a_tree_that_has_just_been_measured_is_prepared_for_without_any_lookup() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, walker) = (rig.mount().await, rig.mount().await);
+        maker.run(make_tree).await;
+        let remove = walker.run(async |fs| {
+            let tree = std::cell::RefCell::new(Vec::new());
+            walk(fs, false, async |dir, _, _| tree.borrow_mut().push(dir)).await;
+            let (mut dirs, mut waits) = (tree.take(), 0);
+            dirs.dedup();
+            sleep(Duration::from_secs(3)).await;
+            names(fs, fs.root(), false).await;
+            for dir in dirs {
+                for name in names(fs, dir, false).await {
+                    sleep(Duration::from_micros(200)).await;
+                    let start = allmend_env::now();
+                    fs.unlink(dir, name.as_bytes()).await.unwrap();
+                    waits += u64::from(start.elapsed() > Duration::from_micros(50));
+                }
+            }
+            assert!(waits < FILES / 10, "{waits} waits");
+        });
+        remove.await;
+    });
+}
+
+#[test]
 fn prefetched_contents_never_hide_a_write() {
     for is_written_here in [true, false] {
         on_volume(512 * MIB, async |rig| {

@@ -55,10 +55,6 @@ impl Default for Walks {
 }
 
 impl Walks {
-    pub(super) fn removed_from(&self, dir: FileId) {
-        self.change(dir, |part| part.walk.borrow_mut().removals += 1);
-    }
-
     /// Notes that `file` is being read from its start.
     pub(crate) fn read(&self, file: FileId) {
         let count =
@@ -101,9 +97,25 @@ impl Fs {
         let walks = &self.directories.walks;
         if let Some(walk) = walks.change(dir, |part| is_step(part).then(|| part.walk.clone())).flatten() {
             walks.latest.set(Some(dir));
-            walk.borrow_mut().found(dir, file, !self.is_loaded(file));
+            walk.borrow_mut().found(dir, file.is_directory(), !self.is_loaded(file));
             self.prefetch_if_due(walk);
         }
+    }
+
+    /// Notes that `name` is about to be removed from `dir`. A kernel that trusts it has sent no lookup, and a file whose lock
+    /// is here but shared has been no miss for one.
+    pub(super) fn note_removal(&self, dir: FileId, name: &[u8], is_directory: bool) {
+        let in_part = |part: &mut Part| (part.walk.clone(), part.is_listed, part.last_found);
+        let Some((walk, is_listed, last_found)) = self.directories.walks.change(dir, in_part) else { return };
+        walk.borrow_mut().removals += 1;
+        let file = self.directories.hints.guess(dir, name).map(|target| target.file);
+        let is_miss = file.is_none_or(|it| self.locks.holds(Lock::File(it).key()) != Some(Mode::Exclusive));
+        if is_listed && (file.is_none() || file != last_found) {
+            walk.borrow_mut().found(dir, is_directory, is_miss);
+        } else if is_listed && is_miss {
+            walk.borrow_mut().missed(dir);
+        }
+        self.prefetch_if_due(walk);
     }
 
     /// Starts prefetching for `walk`, if a batch is due.
@@ -151,11 +163,17 @@ impl Fs {
         let (walks, descends) = (&self.directories.walks, walk.borrow().descends());
         let is_listed = |dir| walks.of(dir).is_some_and(|(_, is_listed)| is_listed);
         let has_begun = is_listed(dir);
+        // What a remover has visited is gone.
+        let removes = walk.borrow().intent() == Intent::Remove;
         let mut entries = Vec::new();
         let collect = |position, value: &[u8]| {
             let DirEntry { file, name, .. } = DirEntry::decode(value)?;
             let is_visited = has_begun
-                && if descends && file.is_directory() { is_listed(file) } else { self.is_loaded(file) };
+                && if descends && file.is_directory() {
+                    is_listed(file)
+                } else {
+                    !removes && self.is_loaded(file)
+                };
             entries.extend(self.is_plausible(file).then(|| Candidate {
                 position,
                 name: name.into(),

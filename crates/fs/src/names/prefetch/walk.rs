@@ -104,11 +104,21 @@ impl Walk {
         }
     }
 
-    /// Notes that `file` was found in `dir`. It is a miss if the lock had to be asked for.
-    pub fn found(&mut self, dir: FileId, file: FileId, is_miss: bool) {
+    /// Notes that a file was found in `dir`. It is a miss if the lock had to be asked for.
+    pub fn found(&mut self, dir: FileId, is_directory: bool, is_miss: bool) {
         self.step();
-        self.files += usize::from(!file.is_directory());
+        self.files += usize::from(!is_directory);
         self.misses += usize::from(is_miss);
+        self.begin_if_due(dir);
+    }
+
+    /// Notes that the file which was found last has needed another request after all.
+    pub fn missed(&mut self, dir: FileId) {
+        self.misses += 1;
+        self.begin_if_due(dir);
+    }
+
+    fn begin_if_due(&mut self, dir: FileId) {
         let is_due = self.misses >= MISSES_MIN.max(2 * self.misses_at_start);
         if is_due && self.agenda.is_empty() && !self.is_being_served {
             self.misses_at_start = self.misses;
