@@ -103,6 +103,7 @@ pub struct Fs {
     freed: freed::Freed,
     new_users: new_users::NewUsers,
     arrivals: data::Arrivals,
+    unregistered: data::Unregistered,
     pageless: silent::Pageless,
 }
 

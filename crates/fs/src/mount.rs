@@ -139,6 +139,7 @@ impl Fs {
             freed: Default::default(),
             new_users: Default::default(),
             arrivals: Default::default(),
+            unregistered: Default::default(),
         }
     }
 

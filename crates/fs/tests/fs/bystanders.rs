@@ -81,6 +81,25 @@ fn the_move_of_a_directory_and_its_chown_reach_only_those_who_are_present() {
 }
 
 #[test]
+fn a_node_with_a_directorys_lock_is_present_for_nothing_and_registered_by_the_time_that_it_has_moved() {
+    on_many_nodes(async |_, nodes| {
+        let dir = nodes[3].run(async |fs| mkdir(fs, fs.root(), "shot").await).await;
+        nodes[4].run(async move |fs| fs.getattr(dir).await.unwrap()).await;
+        let enter = async || nodes[4].run(async move |fs| fs.be_present_in(dir)).await;
+        let (presence, messages) = cost(nodes, enter).await;
+        assert_eq!(messages, 0);
+        let told = nodes[3].run(async move |fs| {
+            fs.rename(fs.root(), b"shot", fs.root(), b"old", Rename::NoReplace).await.unwrap();
+            assert!(fs.announce_move(&Place { dir, parent: fs.root(), name: b"old".into() }).await);
+            // That is `MOVED`.
+            fs.cluster().stats().channels.get(&52).copied()
+        });
+        assert_eq!(told.await, Some(1));
+        nodes[4].run(async |_| drop(presence)).await;
+    });
+}
+
+#[test]
 fn the_last_attributes_of_a_freed_file_come_from_the_node_that_freed_it() {
     on_many_nodes(async |_, nodes| {
         let file = make(&nodes[3], "frame", 9000).await;

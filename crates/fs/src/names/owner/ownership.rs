@@ -76,6 +76,7 @@ impl Fs {
     pub(super) async fn stop_caching(&self, file: &Exclusive) {
         if file.id.is_directory() {
             file.ownership.serve_until(env::now() + LULL);
+            self.register_in_time(file.id).await;
         }
         if let Some(kernel) = self.kernel_cache().filter(|_| file.is_cached_above.take()) {
             kernel.recall(file.id, Recall::in_place()).await;
