@@ -259,7 +259,7 @@ impl Reservation {
     pub fn ensure(&self, blocks: u64) -> Result<()> {
         let more = blocks.saturating_sub(self.blocks.get());
         let spare = self.pool.spare_blocks();
-        if more > 0 && self.pool.spare_in_runs().saturating_sub(more) < self.pool.target_blocks / 2 {
+        if more > 0 && self.pool.spare_in_runs().saturating_sub(more) < self.pool.target_in_runs() / 2 {
             self.pool.stirred.notify_one();
         }
         if more > spare {

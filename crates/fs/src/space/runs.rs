@@ -14,6 +14,7 @@ use allmend_env::{self as env, Instant};
 use allmend_format::BLOCK_BYTES;
 
 use super::Allocator;
+use super::pool::Pool;
 use crate::Result;
 
 /// The length of run that is looked for first, unless the pool is too small for two. It is one write-back.
@@ -32,6 +33,13 @@ const GROUP_TRIES_MAX: usize = 16;
 const REST_MIN: Duration = Duration::from_millis(50);
 const REST_MAX: Duration = Duration::from_secs(5);
 
+/// A refill takes five commands in a row. So while refills come within this time of each other, each is twice the last.
+const HURRIED: Duration = Duration::from_millis(250);
+/// They grow up to 128 MiB, or to this part of the volume, and are as usual again after this long without one.
+const REFILL_BLOCKS_MAX: u64 = 32 << 10;
+const REFILL_SHARE: u64 = 1024;
+pub(super) const CALM: Duration = Duration::from_secs(1);
+
 /// What counts as a run on this volume, and how the search for them has gone.
 pub(super) struct Runs {
     long_blocks: u64,
@@ -39,6 +47,8 @@ pub(super) struct Runs {
     /// How long the groups will be left alone if the next search fails.
     rest: Cell<Duration>,
     resting_until: Cell<Instant>,
+    /// When the last refill began, and how many blocks it was for.
+    refill: Cell<(Instant, u64)>,
 }
 
 impl Runs {
@@ -49,7 +59,16 @@ impl Runs {
             short_blocks: long_blocks / SHORT_SHARE,
             rest: REST_MIN.into(),
             resting_until: Instant::ZERO.into(),
+            refill: Cell::default(),
         }
+    }
+}
+
+impl Pool {
+    /// How many blocks to keep in runs just now.
+    pub(super) fn target_in_runs(&self) -> u64 {
+        let (began, blocks) = self.runs.refill.get();
+        if blocks > self.target_blocks && began.elapsed() < CALM { blocks } else { self.target_blocks }
     }
 }
 
@@ -67,10 +86,15 @@ impl Allocator {
     pub(super) async fn fetch_runs(&self) -> Result<()> {
         let (pool, runs) = (&self.pool, &self.pool.runs);
         let _gathering = pool.gathering.lock().await;
-        if !self.lacks_runs(pool.target_blocks / 2) {
+        let last = pool.target_in_runs();
+        if !self.lacks_runs(last / 2) {
             return Ok(());
         }
-        let goal = pool.spare_in_runs() + pool.target_blocks;
+        let most =
+            REFILL_BLOCKS_MAX.min(self.superblock.space_blocks() / REFILL_SHARE).max(pool.target_blocks);
+        let blocks = if runs.refill.get().0.elapsed() < HURRIED { most.min(2 * last) } else { last };
+        runs.refill.set((env::now(), blocks));
+        let goal = pool.spare_in_runs() + blocks;
         let wanted = || if pool.is_frugal() { 0 } else { goal.saturating_sub(pool.spare_in_runs()) };
         self.borrow(runs.long_blocks, GROUP_TRIES_MAX, wanted).await?;
         if self.lacks_runs(pool.target_blocks / 2) {

@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 
 use super::Allocator;
 use super::groups::Busy;
+use super::runs::CALM;
 use crate::Result;
 
 /// A pool in more pieces than this gives back the smallest, down to half as many.
@@ -25,13 +26,20 @@ const BARREN: Duration = Duration::from_secs(5);
 impl Allocator {
     /// Tends the pool whenever it has been stirred. Runs for as long as the node does.
     pub(crate) async fn tend_pool(self: Rc<Self>) {
+        let mut is_enlarged = false;
         loop {
-            self.pool.stirred.notified().await;
+            match is_enlarged {
+                // What was fetched for a stream goes back when that has ended.
+                true => _ = env::timeout(CALM, self.pool.stirred.notified()).await,
+                false => self.pool.stirred.notified().await,
+            }
+            is_enlarged = self.pool.target_in_runs() > self.pool.target_blocks;
             let Some(turn) = self.background_turn() else { return };
             if let Err(error) = self.tend_once().await {
                 tracing::debug!("tending the pool: {error}");
             }
             drop(turn);
+            is_enlarged |= self.pool.target_in_runs() > self.pool.target_blocks;
             env::sleep(ROUND).await;
         }
     }
@@ -65,7 +73,7 @@ impl Allocator {
         }
         self.shed_surplus().await?;
         let (pool, target) = (&self.pool, self.pool.target_blocks);
-        if self.lacks_runs(target / 2) {
+        if self.lacks_runs(pool.target_in_runs() / 2) {
             self.fetch_runs().await?;
         }
         if pool.spare_blocks() < target / 2 {
@@ -87,8 +95,8 @@ impl Allocator {
         let surplus = || {
             if pool.fragments_at_hand() > FRAGMENTS_MAX {
                 pool.surplus(u64::MAX, FRAGMENTS_MAX / 2)
-            } else if pool.spare_in_runs() > 2 * target {
-                pool.surplus_runs(target)
+            } else if pool.spare_in_runs() > 2 * pool.target_in_runs() {
+                pool.surplus_runs(pool.target_in_runs())
             } else if pool.blocks_in_crumbs().min(pool.spare_blocks()) > 2 * target {
                 pool.surplus_crumbs(target)
             } else {

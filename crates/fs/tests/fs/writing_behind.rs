@@ -133,3 +133,20 @@ fn an_early_write_that_the_disk_refuses_fails_the_close() {
         calls.await;
     });
 }
+
+#[test]
+fn a_small_pool_is_refilled_in_large_steps_during_a_stream_and_shrinks_afterwards() {
+    // Each of so many slots gets a pool of 1 MiB.
+    on_volume_with_slots(1, 256, 17 << 30, async |rig| {
+        let write = rig.mount().await.run(async |fs| {
+            let counter = |name: &str| serde_json::json!(fs.stats())["fs"][name].as_u64().unwrap();
+            let (handle, before) = (create(fs, fs.root(), "frame").await.unwrap(), counter("trades"));
+            stream(fs, &handle, &noise(1, 64 * MIB), 1 << 20).await;
+            fs.flush(&handle).await.unwrap();
+            assert!(counter("trades") - before < 20, "{} trades", counter("trades") - before);
+            sleep(Duration::from_secs(3)).await;
+            assert!(counter("pool_blocks") * 4096 <= 4 * MIB, "{} blocks are kept", counter("pool_blocks"));
+        });
+        write.await;
+    });
+}
