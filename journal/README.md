@@ -71,6 +71,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 ### The kernel and the disk
 
 - [kernel-boundary](decisions/kernel-boundary.md): the node checks rights, each name has its own inode, and nobody looks at a caller's system call.
+- [gates](decisions/gates.md): the kernel keeps names again, behind their directories' attributes, and a file handle expires them.
 - [what-fuse-forces-on-names](decisions/what-fuse-forces-on-names.md): which faults of names no server can mend, by the kernel's source.
 - [what-fuse-forces-on-bytes](decisions/what-fuse-forces-on-bytes.md): the same for bytes, sizes and waits, with three proofs that failed.
 - [where-the-kernel-does-not-ask](decisions/where-the-kernel-does-not-ask.md): each such case, and what the node does about it.
