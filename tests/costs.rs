@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 use std::time::{Duration, Instant};
 
-use crate::common::{Farm, Node, Setup, contents, wait_until};
+use crate::common::{Farm, Node, Setup, contents, keeps_absences, wait_until};
 
 /// What a node's file system has asked of others. Heartbeats are compare-and-writes, which are left out.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -81,12 +81,13 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
         (0..pairs)
             .for_each(|_| assert!(node.path("assets/trees/oak").exists() && !node.path("absent").exists()));
     };
-    // No name that exists is asked for, and the attributes of each only once a lease or a moment.
-    wait_until("a hundred stats that ask only for the absent name", || {
+    // Attributes are asked for once a lease or a moment.
+    let misses = if keeps_absences() { 0 } else { 50 };
+    wait_until("a hundred stats that ask for no name", || {
         stat(1);
         let (lookups, all) = (node.counter("/fuse/calls/lookup"), asked());
         stat(50);
-        (node.counter("/fuse/calls/lookup"), asked()) == (lookups + 50, all + 50)
+        (node.counter("/fuse/calls/lookup"), asked()) == (lookups + misses, all + misses)
     });
     let oak = fs::File::open(node.path("assets/trees/oak")).unwrap();
     wait_until("a hundred fstats that never reach the node", || {

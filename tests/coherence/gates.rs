@@ -4,12 +4,13 @@ use std::fs::{self, File, Permissions};
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::path::Path;
 use std::thread;
+use std::time::Duration;
 
 use rustix::fs::{AtFlags, OFlags, fgetxattr, statat};
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 
-use crate::common::{Farm, Node, Setup, wait_until};
+use crate::common::{Farm, Node, Setup, keeps_absences, wait_until};
 use crate::exactness::rig::as_user;
 
 const ACL: &str = "system.posix_acl_access";
@@ -31,6 +32,24 @@ fn cache(node: &Node, call: impl Fn()) {
 
 fn cache_path(node: &Node, path: &str) {
     cache(node, || _ = node.path(path).metadata());
+}
+
+fn cache_absence(node: &Node, path: &str) {
+    match keeps_absences() {
+        true => cache_path(node, path),
+        false => assert!(!node.path(path).exists()),
+    }
+}
+
+/// Repeats `call` until the kernel of `node` has attributes for it that outlast a short timeout.
+fn cache_for_long(node: &Node, call: impl Fn()) {
+    wait_until("a long timeout", || {
+        cache(node, &call);
+        let before = requests(node, &["getattr"]);
+        thread::sleep(Duration::from_millis(60));
+        call();
+        requests(node, &["getattr"]) == before
+    });
 }
 
 fn acl_of(dir: &File) -> Result<usize, Errno> {
@@ -161,8 +180,8 @@ fn a_quiet_directory_is_closed_at_once_by_a_mode_or_an_acl_from_elsewhere() {
             round += 1;
             farm.shell(&format!("mkdir -p 0/{round}/inner"));
             let enter = || as_user(1001, &[], || node.path(format!("{round}/inner")).metadata().map(drop));
-            // Only a quiet directory's absences are kept.
-            cache(&node, || _ = (enter(), node.path(format!("{round}/absent")).exists()));
+            cache_for_long(&node, || enter().unwrap());
+            cache_absence(&node, &format!("{round}/absent"));
             let ended = node.counter("/fuse/timeouts_ended");
             farm.shell(&format!("{change} 0/{round}"));
             assert_eq!(enter().unwrap_err().raw_os_error(), Some(libc::EACCES));
@@ -180,7 +199,7 @@ fn a_name_that_was_known_to_be_absent_is_found_once_it_is_made() {
     farm.shell("mkdir -p 0/{elsewhere,here}; touch 0/file");
     let node = farm.node(1);
     for (path, change) in [("elsewhere/new", "touch 0/elsewhere/new"), ("here/new", "mv 1/file 1/here/new")] {
-        cache_path(&node, path);
+        cache_absence(&node, path);
         farm.shell(change);
         assert!(node.path(path).exists(), "{path}");
     }
@@ -192,7 +211,7 @@ fn a_caller_that_has_its_directory_locked_passes_absences_that_cannot_be_expired
     let farm = Farm::new(2);
     farm.shell("mkdir 0/dir");
     let node = farm.node(1);
-    cache_path(&node, "dir/absent");
+    cache_absence(&node, "dir/absent");
     node.set_failpoints("fuse.lookup.begin hold");
     thread::scope(|scope| {
         // It checks the directory once more after this lookup.
@@ -219,7 +238,7 @@ fn a_paused_node_shows_no_old_name_and_no_old_acl() {
     farm.shell("rmdir 0/top/gone; setfacl -m u:1001:r 0/top/dir");
     thread::scope(|scope| {
         let (acl, gone) = (scope.spawn(|| acl_of(&dir)), scope.spawn(|| node.path("top/gone").metadata()));
-        thread::sleep(std::time::Duration::from_millis(100));
+        thread::sleep(Duration::from_millis(100));
         node.resume();
         assert_ne!(acl.join().unwrap(), Err(Errno::NODATA));
         assert!(gone.join().unwrap().is_err());
@@ -233,14 +252,7 @@ fn a_mount_that_has_lost_its_node_shows_no_old_name_and_no_old_acl() {
         let farm = Farm::new(2);
         farm.shell("mkdir -p 0/dir/gone");
         let (node, dir) = (farm.node(1), open_with_acl(&farm.node(1), "dir"));
-        let look = || statat(&dir, "gone", AtFlags::empty()).map(drop);
-        wait_until("a long timeout", || {
-            cache(&node, || _ = (look(), acl_of(&dir)));
-            let before = requests(&node, &["getattr"]);
-            thread::sleep(std::time::Duration::from_millis(60));
-            _ = rustix::fs::openat(&dir, "gone", OFlags::PATH, 0.into());
-            requests(&node, &["getattr"]) == before
-        });
+        cache_for_long(&node, || _ = (statat(&dir, "gone", AtFlags::empty()), acl_of(&dir)));
         end(&node);
         farm.shell("rmdir 0/dir/gone; setfacl -m u:1001:r 0/dir");
         assert!(rustix::fs::openat(&dir, "gone", OFlags::PATH, 0.into()).is_err());

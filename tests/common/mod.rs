@@ -47,6 +47,12 @@ pub fn wait_until(what: &str, mut check: impl FnMut() -> bool) {
     wait_for(what, || check().then_some(()));
 }
 
+/// Whether a node lets this machine's kernel remember that a name is absent, which takes Linux 6.5.
+pub fn keeps_absences() -> bool {
+    let release = rustix::system::uname().release().to_string_lossy().into_owned();
+    Vec::from_iter(release.split(['.', '-']).map_while(|part| part.parse::<u32>().ok()).take(2)) >= vec![6, 5]
+}
+
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(2, usize::from)
 }

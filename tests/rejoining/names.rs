@@ -1,7 +1,7 @@
 //! A successor takes back the names that its predecessor has let the kernel trust.
 
 use super::rig::{Fault, Rig};
-use crate::common::wait_until;
+use crate::common::{keeps_absences, wait_until};
 
 #[test]
 fn no_trusted_name_or_absence_outlives_its_node() {
@@ -12,7 +12,8 @@ fn no_trusted_name_or_absence_outlives_its_node() {
         wait_until("the names to be trusted", || {
             look();
             let before = rig.node(0).counter("/fuse/calls/lookup");
-            look() == [true, true, false, true] && rig.node(0).counter("/fuse/calls/lookup") == before
+            look() == [true, true, false, true]
+                && rig.node(0).counter("/fuse/calls/lookup") == before + u64::from(!keeps_absences())
         });
         rig.renew(fault);
         rig.shell("cd 1/top; mv dir file kept; touch new");
