@@ -31,6 +31,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [lock-keepers](decisions/lock-keepers.md): a sector for each partition says who last kept it.
 - [lock-handoff](decisions/lock-handoff.md): a grant goes down a chain of three keepers.
 - [wake-ups](decisions/wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
+- [cost-of-an-operation](decisions/cost-of-an-operation.md): where an operation's microseconds go, the floor, and what each change took away.
 - [file-ids](decisions/file-ids.md): an id names its creator, so a create sends no message.
 - [hot-directories](decisions/hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
 - [directory-owners](decisions/directory-owners.md): one owner serves every change of a shared directory, and a file's lock is the lease on its names.
