@@ -597,6 +597,20 @@ fn a_move_waits_only_for_the_nodes_that_have_touched_the_directory() {
 }
 
 #[test]
+fn a_node_that_was_not_yet_listed_as_present_finds_the_move_by_itself() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    farm.node(1).set_failpoints("fs.presence.before_pin hold");
+    let dir = enter(&farm, "old/dir");
+    rename(&farm, "old/dir", "new/dir");
+    farm.node(1).wait_for_failpoint("fs.presence.before_pin");
+    farm.node(1).set_failpoints("");
+    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir"));
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
 fn a_node_that_is_paused_shows_no_old_path() {
     known_bug("getcwd-on-a-paused-node-shows-the-old-path", "the old path", || {
         let farm = Farm::new(2);

@@ -11,7 +11,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_cluster::{Member, Standing};
-use allmend_env::{Instant, Task, now, reached, spawn, timeout};
+use allmend_env::{Instant, Task, failpoint, now, reached, spawn, timeout};
 use allmend_format::FileId;
 use allmend_locks::{Mode, Pin};
 use rustc_hash::FxHashMap;
@@ -106,6 +106,7 @@ impl Fs {
         let fs = self.strong();
         spawn(async move {
             let (_turn, key) = (fs.background_turn()?, Lock::Presence(dir.block()).key());
+            failpoint("fs.presence.before_pin").await;
             let guard = fs.take_lock(key, Mode::Shared).await.ok()?;
             match wanted.upgrade() {
                 Some(presence) => {
