@@ -57,7 +57,7 @@ pub(crate) struct Queue {
     pending: RefCell<VecDeque<(Request, End)>>,
     /// They have a queue of their own, and so may pass requests or be passed.
     forgets: RefCell<VecDeque<(u64, u64)>>,
-    processing: RefCell<BTreeMap<u64, End>>,
+    processing: RefCell<BTreeMap<u64, (Request, End)>>,
     /// The number of the last request of each process that has been read, and that a signal can interrupt.
     last_read: RefCell<BTreeMap<u32, u64>>,
     /// The requests whose senders have had a signal. These go before all else.
@@ -98,7 +98,12 @@ impl Queue {
     pub fn abort(&self) {
         self.is_aborted.set(true);
         let unread = self.pending.take().into_iter().map(|(_, end)| end);
-        self.processing.take().into_values().chain(unread).for_each(|end| end(Err(Errno::CONNABORTED)));
+        self.processing
+            .take()
+            .into_values()
+            .map(|(_, end)| end)
+            .chain(unread)
+            .for_each(|end| end(Err(Errno::CONNABORTED)));
         self.readers.wake_all();
     }
 
@@ -122,14 +127,17 @@ impl Queue {
         } else {
             self.pending.borrow_mut().pop_front().map(|(request, end)| (request, Some(end)))?
         };
-        self.last_unique.update(|unique| unique + 2);
-        request.header.unique = self.last_unique.get();
-        self.processing.borrow_mut().extend(end.map(|end| (request.header.unique, end)));
+        if request.header.unique == 0 {
+            self.last_unique.update(|unique| unique + 2);
+            request.header.unique = self.last_unique.get();
+        }
         if request.is_interruptible {
             self.last_read.borrow_mut().insert(request.header.pid, request.header.unique);
         }
         tracing::debug!("{request}");
-        Some([request.header.as_bytes(), &request.arguments].concat())
+        let bytes = [request.header.as_bytes(), &request.arguments].concat();
+        self.processing.borrow_mut().extend(end.map(|end| (request.header.unique, (request, end))));
+        Some(bytes)
     }
 
     fn take_forgets(&self) -> Request {
@@ -191,7 +199,7 @@ impl Device {
             let outcome = self.0.notified(header.error, payload, false).now_or_never();
             return outcome.expect("a notification has blocked the server's event loop");
         }
-        let end = self.0.queue.processing.borrow_mut().remove(&header.unique).ok_or(Errno::NOENT)?;
+        let (_, end) = self.0.queue.processing.borrow_mut().remove(&header.unique).ok_or(Errno::NOENT)?;
         tracing::debug!("reply to {}: error {}, {} bytes", header.unique, header.error, payload.len());
         assert!(header.error == 0 || payload.is_empty(), "an error has a payload");
         end(if header.error == 0 {
@@ -213,6 +221,14 @@ impl Device {
             kernel.preempt().await;
             outcome
         })
+    }
+
+    /// `fuse_resend`: puts the requests that have been read back at the head of the queue, marked as such.
+    pub fn resend(&self) {
+        for (mut request, end) in self.0.queue.processing.take().into_values().rev() {
+            request.header.unique |= 1 << 63;
+            self.0.queue.pending.borrow_mut().push_front((request, end));
+        }
     }
 
     /// Ends the connection, as the end of the server's process does. What is cached stays.

@@ -19,6 +19,7 @@ mod model;
 mod mount;
 mod quotas;
 mod registry;
+mod rejoining;
 mod run;
 mod scenario;
 mod scrubs;
@@ -30,4 +31,5 @@ mod watch;
 mod wear;
 
 pub use campaign::Campaign;
+pub use rejoining::run_rejoining;
 pub use run::{Kills, Options, Run, run};

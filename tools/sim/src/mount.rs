@@ -54,9 +54,9 @@ pub async fn supervise(farm: Rc<Farm>, host: Host) {
 }
 
 impl Mount {
-    pub fn start(farm: &Rc<Farm>, host: Host) -> Rc<Self> {
-        let mount = Rc::new(Self {
-            number: farm.mounts.borrow().len(),
+    pub fn new(number: usize, host: Host) -> Rc<Self> {
+        Rc::new(Self {
+            number,
             host,
             kernel: Rc::default(),
             joined: Cell::default(),
@@ -71,7 +71,11 @@ impl Mount {
             has_left: Cell::new(false),
             stopped_by_itself: Cell::new(false),
             ended_at: watch::Sender::new(None),
-        });
+        })
+    }
+
+    pub fn start(farm: &Rc<Farm>, host: Host) -> Rc<Self> {
+        let mount = Self::new(farm.mounts.borrow().len(), host);
         farm.mounts.borrow_mut().push(mount.clone());
         let (farm, process, exiting) = (farm.clone(), mount.clone(), mount.clone());
         host.spawn(async move {

@@ -97,15 +97,15 @@ pub(crate) struct Table {
 pub(crate) struct Record(&'static [AtomicU64]);
 
 impl Tables {
-    /// How much memory they take if all are full. Only what is used needs to exist.
-    pub const WORDS: usize = {
-        let (mut words, mut index) = (HEADER_WORDS, 0);
-        while index < SHAPES.len() {
-            words += SHAPES[index].0 * SHAPES[index].1;
-            index += 1;
-        }
-        words
-    };
+    /// How much memory they take if all are full. Only what is used needs to exist. For a simulation, they can `shrink`
+    /// by a power of two.
+    pub fn words(shrink: u32) -> usize {
+        HEADER_WORDS + SHAPES.iter().map(|(width, records)| width * (records >> shrink)).sum::<usize>()
+    }
+
+    fn shrink_of(memory: &[AtomicU64]) -> Option<u32> {
+        (0..16).find(|shrink| Self::words(*shrink) == memory.len())
+    }
 
     /// The header of `memory`, which may be new. `None` if it has another release's layout.
     pub fn header_of(memory: &'static [AtomicU64]) -> Option<Header> {
@@ -113,16 +113,16 @@ impl Tables {
         if header.get(Field::Layout) == 0 {
             header.set(Field::Layout, LAYOUT);
         }
-        (header.get(Field::Layout) == LAYOUT && memory.len() == Self::WORDS).then_some(header)
+        (header.get(Field::Layout) == LAYOUT && Self::shrink_of(memory).is_some()).then_some(header)
     }
 
     /// The tables in `memory`, which no other process may change from now on. `None` as for [`Tables::header_of`].
     pub fn open(memory: &'static [AtomicU64]) -> Option<Self> {
-        let header = Self::header_of(memory)?;
+        let (header, shrink) = (Self::header_of(memory)?, Self::shrink_of(memory)?);
         let mut rest = &memory[HEADER_WORDS..];
         let [inodes, handles, begun, risks, chunks] = std::array::from_fn(|index| {
             let (width, records) = SHAPES[index];
-            let words = rest.split_off(..width * records).expect("the length was checked");
+            let words = rest.split_off(..width * (records >> shrink)).expect("the length was checked");
             let table =
                 Table { header, used: &memory[COUNTS + index], words, width, vacant: RefCell::default() };
             table.vacant.replace(table.used_records().filter(|record| record.get(0) == 0).collect());

@@ -12,7 +12,7 @@ use rustix::mm::{Advice, MapFlags, ProtFlags, madvise, mmap};
 
 pub fn create() -> io::Result<OwnedFd> {
     let file = memfd_create("allmend-tables", MemfdFlags::CLOEXEC)?;
-    ftruncate(&file, 8 * Tables::WORDS as u64)?;
+    ftruncate(&file, 8 * Tables::words(0) as u64)?;
     Ok(file)
 }
 

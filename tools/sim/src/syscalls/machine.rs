@@ -11,7 +11,8 @@ use allmend_env::sim::Host;
 use allmend_env::{self as env, Task, sleep};
 use allmend_fs::{FileId, Fs};
 use allmend_fuse::{
-    Adapter, Credentials, NodeId, Notification, Posted, Purpose, Reply, Rights, Sight, Walk, Walker, ending,
+    Adapter, Credentials, Features, NodeId, Notification, Posted, Purpose, Reply, Rights, Sight, Walk,
+    Walker, ending,
 };
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
 use allmend_kernel_model::{Call, Device, Kernel, Process, Release};
@@ -56,32 +57,54 @@ impl Machine {
         let settings = farm.scenario.workload.as_ref().expect("there are programs").draw_kernel();
         tracing::info!("mount {} has a kernel with {settings:?}", mount.number);
         let (release, kernel) = (settings.release, Kernel::mount(host, settings));
-        let machine = Rc::new(Self {
+        let machine = Self::new(Rc::downgrade(farm), mount, fs, (host, kernel, release));
+        let device = machine.device.clone();
+        env::at_process_exit(move || device.abort());
+        machine.serve(machine.adapt(fs, None).0);
+        machine
+    }
+
+    /// For a kernel that runs on `host`, and may have had other nodes.
+    pub fn new(
+        farm: Weak<Farm>,
+        mount: &Rc<Mount>,
+        fs: &Fs,
+        (host, kernel, release): (Host, Rc<Kernel>, Release),
+    ) -> Rc<Self> {
+        Rc::new(Self {
             mount: mount.clone(),
             device: kernel.device(),
             kernel,
             release,
             host,
-            farm: Rc::downgrade(farm),
+            farm,
             adapter: OnceCell::new(),
             files: RefCell::new(BTreeMap::from([(ROOT, fs.root())])),
             own_threads: RefCell::default(),
             own_stats: RefCell::default(),
             gates: RefCell::default(),
             awaits_quiet: one_in(3),
+        })
+    }
+
+    /// Makes the adapter, after the handshake unless an `earlier` node has had that.
+    pub fn adapt(self: &Rc<Self>, fs: &Rc<Fs>, earlier: Option<Features>) -> (Rc<Adapter>, Features) {
+        let features = earlier.unwrap_or_else(|| {
+            let init = self.device.try_read().expect("the kernel starts the connection");
+            allmend_fuse::handshake(&**self, &init, false).expect("the kernel is new enough")
         });
-        let device = machine.device.clone();
-        env::at_process_exit(move || device.abort());
-        let init = machine.device.try_read().expect("the kernel starts the connection");
-        let features = allmend_fuse::handshake(&*machine, &init, false).expect("the kernel is new enough");
-        let adapter = Adapter::new(fs.clone(), machine.clone(), features);
-        machine.adapter.get_or_init(|| Rc::downgrade(&adapter));
-        env::spawn(serve(machine.device.clone(), adapter));
-        host.spawn(machine.clone().keep_house());
-        let (lease, lease_end) = tokio::sync::watch::channel(fs.cluster().lease_end());
-        fs.cluster().on_lease_end(move |end, _| _ = lease.send(end));
-        host.spawn(machine.clone().close_gates(lease_end));
-        machine
+        let adapter = Adapter::new(fs.clone(), self.clone(), features);
+        self.adapter.get_or_init(|| Rc::downgrade(&adapter));
+        (adapter, features)
+    }
+
+    pub fn serve(self: &Rc<Self>, adapter: Rc<Adapter>) {
+        let cluster = adapter.fs().cluster().clone();
+        env::spawn(serve(self.device.clone(), adapter));
+        self.host.spawn(self.clone().keep_house());
+        let (lease, lease_end) = tokio::sync::watch::channel(cluster.lease_end());
+        cluster.on_lease_end(move |end, _| _ = lease.send(end));
+        self.host.spawn(self.clone().close_gates(lease_end));
     }
 
     pub fn start_program(self: &Rc<Self>, farm: &Rc<Farm>) -> Task<()> {
