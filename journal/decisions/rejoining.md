@@ -1,6 +1,6 @@
-# A mount that outlives its node: the rules, from a model
+# A mount that outlives its node
 
-**Nothing here is built yet.** `tools/models/check-rejoining` checks the design.
+The rules came first, from a model, which `tools/models/check-rejoining` checks. [The build](#the-build) follows them. [The manual](../../docs/rejoining.md) says what a user sees.
 
 ## The problem
 
@@ -44,3 +44,78 @@ The right-hand columns say what each switch was written to provoke. The check re
 ## Not modelled
 
 What a job is, how the mappers of an inode are found, pins of unlinked files, a second inode for a poisoned file, the supervisor's own death, clocks that drift, and whether a rejoin ends at all.
+
+## The build
+
+### The tables
+
+| Option | For | Against |
+|---|---|---|
+| Write them out when the node exits | Nothing on the hot path. | Nothing after `kill -9`, and a second mechanism if that is wanted. |
+| A log in shared memory | One sequential store for each change. | It needs compacting, in a process that may die meanwhile. |
+| **Records of fixed size in a sparse memfd** | A lookup of a known file is four stores to one cache line. A fence, a crash and an upgrade take one path. | 384 bytes for each of the kernel's inodes, and a layout that releases must share. |
+
+The process can die between any two stores, and nobody reads until it has. So only order matters. A record's first word is written last. A count of lookups rises before its reply and falls after its `FORGET`, so it is
+never too low. Records are freed explicitly and never by a drop, which an unwinding or a failed takeover would run.
+
+Names had to be kept. Without them a lookup gives a new inode, the kernel drops the old dentry, and `getcwd` fails in every job.
+
+A change is marked as begun by `interrupt::act` and `entrust`, through which every commit, buffered write and forwarded request already passed. To mark it on arrival would have failed
+every change that was waiting for a lock, which in a partition is all of them.
+
+### Commits within 5 ms do nothing for a cut cable
+
+That was the first wrong guess. After a cut no commit ever ends, and the node answers from its caches until its lease does. A render that appends to its log ten times a second is sure to write in those 250 ms,
+and so sure to be barred, however soon the commit is started. The prototype's 14 failures in 1,797 were measured with pauses, in which nothing is answered.
+
+| Option | |
+|---|---|
+| The successor applies the lost changes again | It breaks the rule that nothing buffered is ever written, and needs proof that nobody has touched those files. |
+| Every write is durable before it returns | One or two writes to the disk for each `write`. |
+| **No change begins unless the disk has answered within 4 ms** | One read of a sector for each change on an idle node, and at most 250 a second on a busy one. A later change waits, unbegun, and goes to the successor. |
+
+The same wait comes before a look at a file that has something unconfirmed. Otherwise every lookup in a hot directory would make a witness for the rest of the lease.
+
+### What a job is
+
+| Option | What goes wrong |
+|---|---|
+| The session (the prototype) | An agent and all its jobs are one, for ever. A `setsid` child escapes. |
+| The process and its descendants | In `mv a b; touch done`, the loser has exited, and `touch` is its sibling. |
+| The cgroup | Right where there is one for each job. Elsewhere it is the whole login or container. |
+| A mark that the kernel passes on, such as an unused `RLIMIT_LOCKS` | It follows every fork, and is read in one system call. But it changes users' processes, needs `CAP_SYS_RESOURCE`, which containers lack, and there is one for all mounts. |
+| **The process group, and all that its processes start** | Two cases cannot be told from outside. |
+
+- **`timeout 9 mv a b` in a script looks like an agent's job,** and the script like the agent. So changes of names are durable before they return, as writes are at the close. A program that has exited has then lost nothing, whosever step it was.
+- **An agent that keeps its jobs in its own group looks like a script.** It is barred. What it starts is spared once every loser has had an error, since an exit status has then told it.
+
+On the hot path a job costs one `getpgid` for each open and each unconfirmed change. `/proc` is read only after a loss. Only `status` is used, since `stat` waits for an `execve`, whose close may be waiting for the mount.
+That rules out start times, so ids are forgotten twice a second instead.
+
+### Who has seen an old page
+
+The model bars every mapper unless the watchdog has seen all pages go in time. In the first runs of `torture --rejoin`, 38 of 199 and 17 of 202 renders failed, nearly all for that.
+One page that is locked for a fill keeps the watchdog's sweep from ending, and those jobs poll a mapped file that changes five times a second. There are now three proofs, and any one spares a job:
+
+1. The watchdog's sweep ended within the lease's margin.
+2. The file's `ctime` is what it was at the last fill. That spares programs and textures even if the whole machine stood still.
+3. The node itself saw that inode's pages go in time. With this, 1 of 93 failed.
+
+A *poisoned* inode needed no state. The successor forgets it, so its fills and write-backs get `ESTALE`, and the next lookup makes another.
+
+### Gaps that a second reading found
+
+Each has a test in `tests/rejoining/jobs.rs`.
+
+- A paused node woke, and answered an unlock before it had heard of its fence. That erased the only evidence that the lock had been lost while it was held. Such a call now needs the lease.
+- A reader loaded a neighbour's store through a private mapping and unmapped it. `close` and a shared `munmap` both write the pages back, and so enter every opener. A private `munmap` does not.
+- A daemon kept the lock of a starter whose whole group had gone. Holders are now looked for in `/proc`, in that case only.
+- `copy_file_range` came in beside this work, and its target was not entered. The match on opcodes now names every one.
+- The tables were read in one turn, which with some 100,000 inodes outlasts the successor's own lease.
+
+### The kernel's part
+
+- Threads of a dead node that wait in its own mount cannot exit, so `waitpid` may never return. The watchdog reports the death, and the successor fails those requests first.
+- Before Linux 6.9 the kernel cannot send requests again. The node then keeps a copy of each, and the successor answers on the same open device.
+- The watchdog must not raise sizes to hide the ends of files, as it does for a dead mount: an append that waits would take 2^62 for its offset.
+- In an upgrade a wait for a lock cannot be ended with `EINTR`. Without a signal, the kernel's `ERESTARTSYS` would reach the program. It is left unanswered instead.
