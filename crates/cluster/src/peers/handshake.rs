@@ -70,7 +70,9 @@ pub(super) enum Failure {
     WrongSecret,
     #[error("another node listens there now")]
     AnotherNode,
-    #[error("this disk does not list its key, so it is fenced, or has mounted a copy of the disk")]
+    #[error(
+        "this disk does not list its key, so it has left, has been fenced, or has mounted a copy of the disk"
+    )]
     AnotherDisk,
 }
 
