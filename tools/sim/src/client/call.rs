@@ -47,6 +47,10 @@ impl Client {
         tracing::debug!("mount {} calls {what:?}", self.mount.number);
         self.mount.calls_under_way.borrow_mut().insert(under_way.clone());
         let answer = call.await;
+        if !sim::Host::current().is_running() {
+            // A failpoint in one branch of a join has killed the node, and the same poll has run the others on.
+            return std::future::pending().await;
+        }
         self.mount.calls_under_way.borrow_mut().remove(&under_way);
         tracing::debug!("mount {} ends {what:?}: {:?}", self.mount.number, answer.as_ref().map(drop));
         sim::trace(answer.as_ref().map_or_else(|error| error.errno() as u64, |_| 0));
