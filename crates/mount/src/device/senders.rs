@@ -16,8 +16,8 @@ use super::{part, write_reply};
 
 static SENDERS: Crew = Crew::new("send reply", 8);
 
-/// A smaller reply takes longer to hand over than to copy.
-const BYTES_MIN: usize = 128 << 10;
+/// A smaller reply gains little by a hand-over. If there are many, they bring `responders`.
+const BYTES_MIN: usize = 512 << 10;
 
 /// `UIO_MAXIOV`, less one for the header.
 const PIECES_MAX: usize = 1023;
