@@ -83,6 +83,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [kernel-caches](decisions/kernel-caches.md), [kernel-races](decisions/kernel-races.md): the first boundary, which those replaced, and what it taught.
 - [killed-callers](decisions/killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
 - [threads](decisions/threads.md): three bounded pools, each with a reserve.
+- [threads-for-bytes](decisions/threads-for-bytes.md): sessions that only read, a pump, senders and responders; and why no further session writes.
 - [fuse-codec](decisions/fuse-codec.md): why no FUSE library would do.
 - [disk-fence](decisions/disk-fence.md): a gate for each initiator makes the stand-in disk's fence true.
 - [who-may-log-in](decisions/who-may-log-in.md): the disk of `allmend up` asks the kernel which user is calling.
@@ -276,6 +277,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [On a slow node `..` led to a moved directory's old parent](bugs/a-slow-node-follows-a-moved-directory-late.md)
 - [A low `--unmap-rate` kept a thin disk full after everything was deleted](bugs/a-slow-round-of-unmapping-kept-a-disk-full.md)
 - [A small punch said ENOSPC on a full disk](bugs/a-small-punch-said-enospc.md)
+- [A simulated call returned after its node had been killed](bugs/a-simulated-call-outlived-its-node.md)
 - [A stall kept a test from ever finding the root cached](bugs/a-stall-kept-a-test-from-ever-finding-the-root-cached.md)
 - [A load driver that had stalled took the others for dead](bugs/a-stalled-load-driver-took-the-others-for-dead.md)
 - [A path in standby kept its draining key](bugs/a-standby-path-kept-its-draining-key.md)

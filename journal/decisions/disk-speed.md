@@ -27,7 +27,8 @@ fifths is the kernel's. With 1,100 initiators it made 317,000 writes a second in
 A pool of event loops would save context switches, but one `pwrite` that waits for ext4 would hold up every heartbeat on its
 loop, and handing I/O to other threads adds two wake-ups to each command. We did not build either. With a thread each,
 a command is four system calls and no handoff; only syncs go to another thread, so that they can be shared. The price: one
-initiator's reads that miss the host's page cache are served one at a time.
+initiator's reads that miss the host's page cache are served one at a time. Large writes have since been
+[handed to other threads](threads-for-bytes.md#what-each-part-gains).
 
 ## Stripes
 
