@@ -50,6 +50,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [forged-metadata](decisions/forged-metadata.md): blocks and commits have a keyed seal in place of a checksum.
 - [one-tree](decisions/one-tree.md): one B+tree a file, with versions in its pointers.
 - [write-back](decisions/write-back.md): space is reserved at `write`, and blocks are chosen late.
+- [write-behind](decisions/write-behind.md): early writes that decide nothing, and `copy_file_range` inside the node.
+- [node-cache](decisions/node-cache.md): what the node keeps of files' bytes, when that goes, and why counting bytes did not bound memory.
 - [carried-data](decisions/carried-data.md): why a small file's `close` still waits for two writes.
 - [lost-writes](decisions/lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.
 - [unmap](decisions/unmap.md): an UNMAP is a write; where free space is remembered across a crash.
@@ -75,6 +77,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [gates](decisions/gates.md): the kernel keeps names again, behind their directories' attributes, and a file handle expires them.
 - [what-fuse-forces-on-names](decisions/what-fuse-forces-on-names.md): which faults of names no server can mend, by the kernel's source.
 - [what-fuse-forces-on-bytes](decisions/what-fuse-forces-on-bytes.md): the same for bytes, sizes and waits, with three proofs that failed.
+- [no-page-cache-for-reads](decisions/no-page-cache-for-reads.md): two attempts at shared mappings on RHEL 9, and why no choice of files is exact.
 - [where-the-kernel-does-not-ask](decisions/where-the-kernel-does-not-ask.md): each such case, and what the node does about it.
 - [single-user-mounts](decisions/single-user-mounts.md): a node that cannot see every caller serves only its own user.
 - [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
