@@ -242,7 +242,7 @@ impl Cache {
         }
     }
 
-    /// Notes that a reply with an entry is about to name `inode`.
+    /// Notes that the reply to a `LOOKUP` is about to name `inode`.
     pub fn note_found(&self, inode: &Inode, thread: u32) {
         inode.attributes.makers.borrow().iter().for_each(|makers| makers.add(self.receipts.expect(thread)));
     }
@@ -411,22 +411,10 @@ impl Cache {
     }
 
     /// The attributes for the reply to a `CREATE`, from which the kernel makes the inode whenever `thread` runs.
-    ///
-    /// They get the shortest timeout that there is, for the check that ends the call (`may_open`).
     pub fn tell_first(&self, inode: &Inode, attr: &Attr, thread: u32) -> (abi::Attr, Timeout) {
-        let state = &inode.attributes;
-        state.told.set(to_wire(attr));
+        inode.attributes.told.set(to_wire(attr));
         self.set_by(inode, attr.size, thread);
-        if attr.valid_until <= now() || inode.file.has_aliases() || !self.kernel.can_expire_names() {
-            return (to_wire(attr), Timeout::NONE);
-        }
-        inode.note_kept();
-        state.granted_to.set(thread);
-        state.has_first_timeout.set(true);
-        state.makers.replace(Some(Rc::default()));
-        self.note_found(inode, thread);
-        state.note_timeout(now() + self.kernel.timeout_rounding());
-        (to_wire(attr), Timeout { length: Duration::from_nanos(1), deadline: attr.valid_until })
+        (to_wire(attr), Timeout::NONE)
     }
 
     /// The attributes for the reply to a `LOOKUP` that has none. The kernel is made to discard them if they
