@@ -140,7 +140,7 @@ async fn live(farm: &Rc<Farm>) {
         let living = || mounts.iter().filter(|mount| !mount.has_ended());
         // A kernel outlives its node, and a call is recorded only when its thread has run again.
         let has_calls = |mount: &Rc<mount::Mount>| {
-            mount.machine.borrow().is_some() && !mount.calls_under_way.borrow().is_empty()
+            farm.scenario.workload.is_some() && !mount.calls_under_way.borrow().is_empty()
         };
         living().count() == farm.hosts.len()
             && living().all(|mount| is_idle(&mount))

@@ -105,7 +105,9 @@ impl Cache {
         }
         let quiet = if gate.was_long.get() { QUIET_AGAIN } else { QUIET };
         let is_quiet = dir.attributes.has_stood_for(quiet) || !self.kernel.awaits_quiet();
-        let is_long = is_getattr && is_quiet && self.kernel.can_expire_names() && self.post(dir);
+        let may_be_long = is_getattr && is_quiet && self.kernel.can_expire_names();
+        let is_posted = (may_be_long || dir.entries().has_trusted()) && self.post(dir);
+        let is_long = may_be_long && is_posted;
         let length = if is_long { valid_until.saturating_duration_since(now()) } else { MOMENT - rounding };
         if is_long {
             gate.is_long.set(true);

@@ -114,6 +114,10 @@ impl Names {
         !self.doubted.borrow().is_empty()
     }
 
+    pub(super) fn has_trusted(&self) -> bool {
+        !self.trusted.borrow().is_empty()
+    }
+
     pub fn trusted_under(&self, name: &[u8]) -> Option<NodeId> {
         self.trusted.borrow().get(name).copied()
     }
