@@ -2,7 +2,7 @@
 """Records what clients send and get back while nodes fail, and judges the record against docs/promises.md. See README.md.
 
     ALLMEND=target/release/allmend ./check.py DIR [--nodes 6] [--seconds 60] [--rounds 1] [--faults kill,pause] [--jobs saves,names]
-    ALLMEND=target/release/allmend ./check.py DIR --scene full      a script in place of random faults: see scenes.py and aimed.py
+    ALLMEND=target/release/allmend ./check.py DIR --scene full      a script in place of random faults: see scenes.py, aimed.py and lasting.py
     ./check.py DIR --local /var/tmp/a            the control: one local directory plays every node. It must pass
     ./check.py DIR --local /var/tmp/a,/var/tmp/b   nodes that never hear of each other. It must fail
     ./check.py DIR --judge                       judge the records in DIR again
@@ -11,14 +11,14 @@ Exit status: 0 no violation, 1 a violation, 2 it could not run. Needs root, ip, 
 """
 import argparse, glob, json, os, random, re, shutil, signal, subprocess, sys, threading, time, traceback
 sys.dont_write_bytecode = True
-import aimed, jobs, judge, scenes
+import aimed, jobs, judge, lasting, scenes
 
 ALLMEND, HERE, URL = os.environ.get("ALLMEND", "allmend"), os.path.dirname(os.path.abspath(__file__)), "iscsi://10.9.0.1:3260,10.9.0.1:3261"
 now, between, wait_for = time.monotonic, random.uniform, scenes.wait_for
 NODE_FAULTS = ["kill", "restart", "pause", "long-pause", "power-cut", "cut", "long-cut", "pair-cut", "disk-cut"]
 FAULTS = NODE_FAULTS + ["pause", "kill", "two", "disk-crash", "disk-stall", "failover"]
 BYTES, SIZES = ["read", "sendfile", "splice", "mmap"], ["seek", "fstat"]
-SCENES = scenes.SCENES | aimed.SCENES
+SCENES = scenes.SCENES | aimed.SCENES | lasting.SCENES
 
 
 def plan(n):
@@ -41,6 +41,7 @@ def plan(n):
                    (3, 7002, "cell_writer", "pinned", 0, "pwrite"), (2, 0, "cell_reader", "pinned", "read", "aio", "io_uring"), (4, 0, "follower", "aio", "io_uring")],
         rights=[(3, 0, "warden")] + [(i, jobs.VISITOR, "visitor") for i in (0, 1, 2)],
         fillers=[(i, 7070, "filler", i, k) for i in every for k in range(2)] + [(i, 7071, "settler") for i in (0, 1)], thin=[(i, 7070, "filler", i, 0) for i in every],
+        streams=[(0, 7080, "streamer"), (0, 7081, "viewer", "read"), (1, 7081, "viewer", "read"), (2, 7082, "viewer", "read", "copy")],
         whole=[(i, 0, "overwriter") for i in (0, 0, 1, 2)] + [(i, 0, "onlooker") for i in (0, 3)] + [(0, 0, "backdater")]
               + [(i, 0, "cell_reader", "written", *BYTES, "fresh") for i in (1, 2)])
 
@@ -69,20 +70,40 @@ class Node:
 
     name = property(lambda self: f"{self.i}-{self.epoch}")
     def alive(self): return opts.local or self.process.poll() is None
+
+    def children(self):
+        """The pids of a supervisor's nodes."""
+        try: return [int(pid) for path in glob.glob(f"/proc/{self.process.pid}/task/*/children") for pid in open(path).read().split() if open(f"/proc/{pid}/comm").read() == "allmend-node\n"]
+        except OSError: return []
+
     def send(self, signal_): self.process.send_signal(signal_)
+    def start(self): return self.run.spawn(f"node{self.i}", *spaces[self.i], self.run.scene.program(self), "mount", URL, self.path, "--name", f"node{self.i}", *SCENE.mount_options, *opts.mount_with)
+
+    def watch(self, process, name):
+        def wait():
+            code = process.wait()
+            if not hasattr(process, "heir") or code: self.run.event("exit", mount=name, code=code)
+        self.process = process
+        threading.Thread(target=wait, daemon=True).start()
+
+    def take_over(self):
+        """An upgrade by a second `mount --rejoin`."""
+        old = self.process
+        old.heir = self.start()
+        wait_for(45, lambda: old.poll() is not None or old.heir.poll() is not None)
+        self.watch(old.heir, self.name) if old.poll() == 0 else delattr(old, "heir")
 
     def mount(self):
         start, root = now(), os.open(self.path, os.O_PATH)
         if not opts.local:
-            old, process = root, self.run.spawn(f"node{self.i}", *spaces[self.i], self.run.scene.program(self), "mount", URL, self.path, "--name", f"node{self.i}", *SCENE.mount_options)
+            old, process = root, self.start()
             def replaced():
                 if mount_id(fd := os.open(self.path, os.O_PATH)) != mount_id(old): return fd
                 return os.close(fd) or process.poll() is not None and -1
             root = wait_for(60, replaced)
             self.run.event("mount", node=self.i, start=start, ok=root > 0)
             if root <= 0: raise judge.Broken(f"node {self.i} could not mount")
-            self.process, name = process, f"{self.i}-{self.epoch + 1}"
-            threading.Thread(target=lambda: self.run.event("exit", mount=name, code=process.wait()), daemon=True).start()
+            self.watch(process, f"{self.i}-{self.epoch + 1}")
         with self.run.lock: self.root, self.epoch = root, self.epoch + 1
 
     def cut(self, *addresses, way=("saddr", "daddr")):
@@ -96,7 +117,7 @@ class Run:
         os.makedirs(f"{directory}/calls")
         self.events, self.nodes = open(f"{directory}/events", "w", buffering=1), [Node(self, i) for i in range(opts.nodes)]
         self.scene = SCENE(self, opts.faults)
-        self.event("scene", also=SCENE.also)
+        self.event("scene", also=SCENE.also, rejoins=SCENE.rejoins, is_limited=SCENE.is_limited, is_lazy="--lazy-names" in opts.mount_with)
 
     def event(self, what, **facts): self.events.write(json.dumps(dict(what=what, at=now(), **facts)) + "\n")
     def disk(self, verb, *args, directory="disk"): return sh(ALLMEND, "disk", verb, "--dir", f"{self.dir}/{directory}", *args).stdout
@@ -129,7 +150,7 @@ class Run:
 
     def client(self, node, uid, *job):
         record = f"{self.dir}/calls/{job[0]}.{node.name}.{time.monotonic_ns()}"  # A pid can come round again within a round.
-        process = self.spawn("clients", sys.executable, "-BS", f"{HERE}/jobs.py", json.dumps([record, node.root, uid, self.began, opts.pace, job]), pass_fds=[node.root])
+        process = self.spawn("clients", sys.executable, "-BS", f"{HERE}/jobs.py", json.dumps([record, node.root, uid, self.began, opts.pace, SCENE.rejoins, job]), pass_fds=[node.root], start_new_session=SCENE.rejoins)
         process.record, process.mount, process.killed, process.where, process.born = record, node.name, None, None, time.time()
         return process
 
@@ -217,6 +238,7 @@ class Run:
         first, self.generations = self.nodes[0], (opts.seconds + 150) // jobs.PERIOD
         if not opts.local: self.start_disk(is_formatted=False), sh(self.scene.program(first), "mkfs", URL, "--slots", opts.nodes + 4, "--journal-size", SCENE.journal_size), self.add_late_faults()
         for node in self.nodes: node.mount()
+        self.scene.furnish()
         free = os.statvfs(first.path).f_bfree
         if not all(self.once(node, "setup") for node in self.nodes[:len(opts.local or "1")]): raise RuntimeError("the set-up failed")
         self.scene.prepare()
@@ -258,12 +280,13 @@ if __name__ == "__main__":
     for name, default, kind, text in [("nodes", 6, int, "at least 4"), ("seconds", 60, int, "of load in each round"), ("rounds", 1, int, "each has a new volume"),
                                       ("seed", random.randrange(1 << 30), int, "fixes the faults, but not the timing"), ("pace", 1, float, "clients nap this many times as long"),
                                       ("calm", 1, float, "the time between faults, likewise"), ("client-kills", 1.5, float, "a second"), ("preset", "nasty", str, "the disk's"),
-                                      ("faults", FAULTS, items, ",".join(dict.fromkeys(FAULTS))), ("jobs", None, items, ",".join(plan(4))), ("local", None, items, "see above")]:
+                                      ("faults", FAULTS, items, ",".join(dict.fromkeys(FAULTS))), ("jobs", None, items, ",".join(plan(4))), ("local", None, items, "see above"),
+                                      ("mount-with", [], items, "more options for every node, as in --mount-with=--lazy-names")]:
         parser.add_argument(f"--{name}", default=default, type=kind, help=text)
     parser.add_argument("--judge", action="store_true"), parser.add_argument("--keep-disk", action="store_true"), parser.add_argument("--scene", choices=SCENES)
     opts = parser.parse_args()
     SCENE = SCENES.get(opts.scene, scenes.Scene)
-    opts.jobs = opts.jobs or items(SCENE.loads or "") or [load for load in plan(4) if load not in ("fillers", "whole", "submitted", "rights", "thin")]
+    opts.jobs = opts.jobs or items(SCENE.loads or "") or [load for load in plan(4) if load not in ("fillers", "whole", "submitted", "rights", "thin", "streams")]
     if opts.local: opts.faults = []
     elif not opts.judge and not os.environ.get("CHECK_UNSHARED"): os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"CHECK_UNSHARED": "1"})
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

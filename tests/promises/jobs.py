@@ -8,6 +8,9 @@ import ctypes, errno, fcntl, itertools, json, mmap, os, random, signal, stat, st
 from os import O_APPEND, O_CREAT, O_DIRECT, O_EXCL, O_RDONLY, O_RDWR, O_SYNC, O_TRUNC, O_WRONLY
 
 PERIOD, STATIC, PARENTS, CELLS = 10, 60, 4, 17  # a cell has 512 bytes; the last has a page to itself
+STREAM, BARRED = 24, 3  # the MiB of a stream; the exit status of a client that its mount has barred
+NO_ROOM = [errno.ENOSPC, errno.EDQUOT]
+rejoins = False
 VISITOR = 7042  # the user whose rights come and go
 BACKDATED = 5  # the cell whose writer puts the times back
 HOT, GROUPS = 6, 22  # groups of four names. The first few share hot directories; the rest have quiet ones, whose names the kernel caches
@@ -46,8 +49,17 @@ def call(op, obj, fn, arg=None, change=False, may=()):
     try: answer, err = fn(), 0
     except OSError as e: answer, err = None, e.errno
     emit(op, obj, start, now(), err, arg, answer)
-    if err and err not in may: raise Failed
+    if err and err not in may:
+        if op != "barred": end_if_barred()
+        raise Failed
     return answer
+
+
+def end_if_barred():
+    """Only the node answers a `statfs`. A job that it refuses ends, as a real one would."""
+    end_if_barred.asked = now()
+    try: rejoins and call("barred", "", lambda: os.fstatvfs(root) and False)
+    except Failed: os._exit(BARRED)
 
 
 def look(op, obj, fn, arg=None):
@@ -83,6 +95,7 @@ def mapping(fd, size, protection=1):
 def going(ms):
     """Naps for about that long, and says whether this generation goes on."""
     if ms: time.sleep(min(3, random.expovariate(1000 / ms / pace)))
+    if rejoins and now() > getattr(end_if_barred, "asked", 0) + 0.3: end_if_barred()
     return now() < until
 
 
@@ -385,9 +398,9 @@ def locker(g):
 
 def fill(path, obj, size):
     """Writes and closes a new file, and says whether there was room. Only the open and the write may find none."""
-    fd = call("begin", obj, lambda: os.open(path, O_WRONLY | O_CREAT | O_EXCL, 0o666), may=[errno.ENOSPC])
+    fd = call("begin", obj, lambda: os.open(path, O_WRONLY | O_CREAT | O_EXCL, 0o666), may=NO_ROOM)
     if fd is None: return False
-    try: written = call("fill", obj, lambda: os.write(fd, words(int(path.split(".")[-1]), size)), size, may=[errno.ENOSPC])
+    try: written = call("fill", obj, lambda: os.write(fd, words(int(path.split(".")[-1]), size)), size, may=NO_ROOM)
     finally: call("finish", obj, lambda: os.close(fd))
     return written == size
 
@@ -433,6 +446,30 @@ def onlooker(g):
         seen = data[:os.preadv(fd, [data], 0)]
         return [[struct.unpack_from("Q", seen)[0], len(seen)]] if seen and seen == seen[:8] * (len(seen) // 8) else runs(seen)
     while going(30): look("direct", f"data/whole.{g}", read)
+
+
+def streamer(g):
+    """Writes a large file from end to end, again and again. Each MiB is an object of its own."""
+    fd, data = hold(f"data/stream.{g}", O_WRONLY | O_CREAT), mmap.mmap(-1, 1 << 20)
+    for turn in itertools.count():
+        if not going(400): return
+        for k in range(STREAM) if turn == 0 or chance(0.4) else [random.randrange(STREAM)]:
+            data[:] = words(tag := unique(), 1 << 20)
+            call("pwrite", f"data/stream.{g}.{k}", lambda: os.pwrite(fd, data, k << 20), [tag], True)
+        if chance(0.3): confirm("*", "fsync", lambda: os.fsync(fd))
+
+
+def viewer(g, *wanted):
+    """Reads that file from end to end, so that its node reads ahead and caches it, or reads a copy."""
+    fd, data = hold(f"data/stream.{g}", O_RDONLY | O_CREAT), mmap.mmap(-1, 1 << 20)
+    def read(fd, at):
+        seen = data[:os.preadv(fd, [data], at)]
+        return [[struct.unpack_from("Q", seen)[0], len(seen)]] if seen and seen == seen[:8] * (len(seen) // 8) else runs(seen)
+    def copy(at): return opened(f"data/copy.{os.getpid()}", O_RDWR | O_CREAT | O_TRUNC, lambda to: (os.copy_file_range(fd, to, 1 << 20, at, 0), read(to, 0))[1])
+    while going(300):
+        way = pick(wanted)
+        for k in range(STREAM) if way == "read" else random.sample(range(STREAM), 3):
+            call(way, f"data/stream.{g}.{k}", lambda: read(fd, k << 20) if way == "read" else copy(k << 20))
 
 
 def backdater(g):
@@ -481,7 +518,7 @@ def audit(_, generations, nodes):
 
 
 if __name__ == "__main__":
-    record_path, root, uid, began, pace, (job, *args) = json.loads(sys.argv[1])
+    record_path, root, uid, began, pace, rejoins, (job, *args) = json.loads(sys.argv[1])
     record, scratch, pipe, held = os.open(record_path, O_WRONLY | O_CREAT | O_EXCL, 0o644), os.memfd_create(""), os.pipe(), []
     buffer_at = libc.mmap(0, 65536, 3, 0x22, -1, 0)
     buffer = memoryview((ctypes.c_char * 65536).from_address(buffer_at)).cast("B")

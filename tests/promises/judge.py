@@ -5,13 +5,14 @@ node was struck, and that was neither confirmed nor seen on another node, may be
 """
 import bisect, collections, errno, glob, itertools, json, math, os
 from errno import EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, EPERM
-import jobs
+import jobs, successors
 
 LOSS, HANG, UNTOUCHED, NEVER = 2.0, 30, 2.5, math.inf
 DEAD, SURE = {errno.ENOTCONN, errno.ECONNABORTED, errno.EIO}, {"save", "frame", "create", "O_SYNC", "bump"}  # a SURE change includes its close or sync
 CHANGES = SURE | set("truncate append pwrite store symlink noreplace exchange link mkdir rmdir unlink rename publish delete move set".split()) | {"direct read"}
 WAYS = dict(fresh="C1", audit="C1", read="C2", direct="C2", seek="C3", fstat="C3", stat="C3", sendfile="C4", splice="C4", aio="C4", io_uring="C4", mmap="C5")
 KINDS = {"cut": "P3", "long-cut": "P1", "pair-cut": "P2", "disk-crash": "P4", "disk-stall": "P4", "disk-cut": "P4", "failover": "P5"}
+fates = collections.defaultdict(collections.Counter)  # for each job, how often a takeover barred it, and how often it went on
 seen, kinds, broken, examples, unset = collections.Counter(), collections.Counter(), collections.defaultdict(collections.Counter), {}, []
 SPACE = dict(finish="S1", reread="S2", mine="S2", free="S2", settle="S3")  # calls that a full volume may not refuse
 
@@ -229,6 +230,15 @@ def whole(calls):
     register(writes, [(r, r.val[0][0]) for r in reads if len(r.val) == 1], None, lambda r: "B9 C2", "whole")
 
 
+def stream(calls):
+    """One MiB of a large file. A read may be mixed only beside a write, or after one that a crash may have torn."""
+    writes, reads = [c for c in calls if c.op == "pwrite"], [c for c in calls if c.op in ("read", "copy") and not c.err]
+    torn, is_whole = {w.arg[0] for w in writes if w.firm == NEVER}, lambda r: not r.val or r.val[0][1] == 1 << 20
+    for r in (r for r in reads if not r.last):
+        note("C11", is_whole(r) or any(tag in torn for tag, _ in r.val) or any(w.t0 < r.t1 and r.t0 < w.end for w in writes), f"streams: a part of a write shows, by {r.op}", r)
+    register(writes, [(r, r.val[0][0] if r.val else 0) for r in reads if is_whole(r)], 0, lambda r: "B9 " + ("C2" if r.op == "read" else "C4"), "streams")
+
+
 def stuffing(calls, space):
     """Nothing is freed meanwhile, so whatever was written after a refusal, or is free at the end, was there to be had."""
     fills = [c for c in calls if c.op == "fill" and not c.err]
@@ -263,6 +273,9 @@ def judge(directory):
         struck[m] = cause["start"]
         safe[m] = NEVER if cause["kind"] == "restart" and not e["code"] else cause["start"] - LOSS
         while (earlier := [f["start"] - LOSS for f in during(safe[m], struck[m], 1) if f["start"] - LOSS < safe[m] < NEVER and f is not cause and (m in f["mounts"] or not f["mounts"])]): safe[m] = min(earlier)
+    rejoins, is_limited, is_lazy = (bool(events["scene"] and events["scene"][0].get(it)) for it in ("rejoins", "is_limited", "is_lazy"))
+    takeovers = successors.takeovers(events, faults, note)
+    for t in takeovers: struck[t.name], safe[t.name], gone[t.name] = t.start, t.start - LOSS, t.at
     for e in events["lost"]:
         # The last mount that had begun by then. It may have ended already, since a client reads the clock after its call has returned.
         m = f"{e['node']}-{sum(x['node'] == e['node'] and x['start'] < e['returned'] for x in events['mount'])}"
@@ -290,13 +303,19 @@ def judge(directory):
         if calls and calls[-1].t1 is None: calls[-1].t1, calls[-1].err = client["at"] if client else NEVER, -1
         if client and client["killed"] and client["killed"] < ended and not any(f["start"] < client["at"] and client["killed"] < f["at"] and f["kind"] in ("pause", "long-pause", "power-cut") for f in own):
             note("F7", client["at"] - client["killed"] < 1.5, f"a killed {job} lives on for over a second", f"{client['at'] - client['killed']:.1f} s", client, *during(client["killed"], client["at"]))
-        if client and not client["killed"]: note("F1", False, f"a {job} ended by itself", client)
+        replaced, opened = [t for t in takeovers if t.mount == mount], {}
+        if last := successors.fate(calls, replaced, LOSS): mount = last.name
+        is_barred = rejoins and client and client["code"] == jobs.BARRED and calls[-1].t1 > struck.get(mount, NEVER)
+        if client and not client["killed"] and not is_barred: note("F1" + " R4" * rejoins, False, f"a {job} ended by itself", client, *calls[-2:])
+        if client and calls and any(t.at < calls[0].t0 for t in replaced): note("R5", client["killed"] or is_barred, "a job that began after a takeover is barred", client)
+        for t in (t for t in replaced if calls and calls[0].t0 < t.at and t.start < calls[-1].t1 and (t is not last or is_barred)): fates[job][t is last] += 1
         for c in calls:
-            dying = c.t1 > struck.get(mount, NEVER)
+            c.mount, dying = mount, c.t1 > struck.get(mount, NEVER)
+            if c.op == "open": opened[c.obj] = c.t0
             c.failing, c.end, c.firm = dying or any(f["start"] < c.t1 and c.t0 < f["at"] for f in own), c.t1, NEVER
             c.last = c.op in ("read", "fresh") and c.t0 < ended and abs(c.t1 - ended) < 0.2  # under way as its node ended
             if c.op in CHANGES:
-                c.confirmed = c.op in SURE and not c.err
+                c.confirmed = (c.op in SURE or rejoins and not is_lazy and c.op in successors.DURABLE) and not c.err
                 if not c.err and (c.confirmed or c.t1 < safe.get(mount, NEVER)): c.firm = c.t1
                 if c.err and dying and c.err not in jobs.ANSWERS: c.end = max(c.t1, gone.get(mount, ended + 5))
                 if not c.err and not c.confirmed: unconfirmed.append(c)
@@ -305,7 +324,8 @@ def judge(directory):
                     if c.obj in ("*", w.obj): w.firm, w.confirmed = w.t1, True
                 unconfirmed = [w for w in unconfirmed if not w.confirmed]
             answer = c.err <= 0 or c.err in jobs.ANSWERS and c.obj[:1].isdigit() and c.op != "list" or c.err == ENOENT and c.op in ("path", "remove", "enter", "reread")
-            answer = answer or c.err == errno.ENOSPC and c.op in ("begin", "fill")
+            answer = answer or c.err == (errno.EDQUOT if is_limited else errno.ENOSPC) and c.op in ("begin", "fill")
+            answer = answer or successors.is_excused(c, replaced, c.op in CHANGES or c.op in ("prepare", "home", "inside", "O_CREAT", "remove", "copy"), opened)
             if c.op in SPACE and not dying: note(SPACE[c.op], answer, f"full: {errno.errorcode.get(c.err)} from {c.op}", c)
             name, near = errno.errorcode.get(c.err), during(c.t0, c.t1, 1)
             if not dying:
@@ -327,7 +347,7 @@ def judge(directory):
     for obj, calls in objects.items():
         calls.sort(key=lambda c: c.t0)
         kind = obj.split(".")[0].rstrip("012").removeprefix("data/")
-        check = names if obj[:1].isdigit() and "." in obj else dict(save=saves, log=logs, flaglog=logs, written=cells, mapped=cells, pinned=cells, own=frames, whole=whole).get(kind)
+        check = names if obj[:1].isdigit() and "." in obj else dict(save=saves, log=logs, flaglog=logs, written=cells, mapped=cells, pinned=cells, own=frames, whole=whole, stream=stream).get(kind)
         if obj == "full/stuffing": [stuffing(calls, space) for space in events["stuffed"]]
         elif obj.startswith("full/"): filled(calls)
         else: check(calls) if check else others(obj, calls)
@@ -336,11 +356,14 @@ def judge(directory):
 
 def report(directories):
     totals = [judge(d) for d in directories]
+    met = sum((n for job, n in fates.items() if job not in ("locker", "cell_writer")), collections.Counter())  # those two hold locks, or may store
+    if met.total() >= 100: note("R8", met[True] < met.total() / 100, "1% or more of the jobs that met a takeover were barred", f"{met[True]} of {met.total()}")
     number = {kind: f"#{i + 1}" for i, kind in enumerate(sorted(kinds))}
     for kind in number: print(f"\n{number[kind]} {kinds[kind]} times: {kind}", *examples[kind], sep="\n    ")
     print(f"\n{len(totals)} rounds, {sum(n for n, _ in totals)} calls, faults: {dict(sum((f for _, f in totals), collections.Counter()))}\n\npromise observations violations  kinds, as numbered above")
-    for p in sorted(seen, key=lambda p: ("BCDAFPNSXKOT".index(p[0]), int(p[1:]))):
+    for p in sorted(seen, key=lambda p: ("BCDAFRPNSXKOT".index(p[0]), int(p[1:]))):
         print(f"{p:7} {seen[p]:12} {sum(broken[p].values()):10} ", *(number[kind] for kind in sorted(broken[p])))
+    if fates: print("barred, of those that met a takeover:", ", ".join(f"{job} {n[True]} of {n[True] + n[False]}" for job, n in sorted(fates.items())))
     for why in unset: print(f"a scene was not set: {why}")
     print("FAIL" if examples else "PASS" if seen and not unset else "NOTHING TO JUDGE")
     return 1 if examples else 0 if seen and not unset else 2

@@ -26,6 +26,7 @@ def wait_for(seconds, test):
 class Scene:
     """The round without a script: faults at random."""
     size, journal_size, loads, disk_options, mount_options = "1T", "16M", None, [], []
+    rejoins = is_limited = False  # Whether mounts outlive their nodes, and whether `full` has a quota.
     faults_after_mkfs = []  # Those for which `mkfs` would refuse the disk.
     also = {}  # For a promise that the judge checks in any round, the promise that it stands for in this scene.
 
@@ -35,6 +36,9 @@ class Scene:
     def program(self, node):
         """Which build a node runs. The first node's makes the volume."""
         return ALLMEND
+
+    def furnish(self):
+        """Makes what an emptied volume keeps, before its free space is noted."""
 
     def prepare(self):
         """Before the load."""
