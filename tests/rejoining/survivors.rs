@@ -167,6 +167,22 @@ fn a_job_can_be_killed_while_its_mount_has_no_node() {
     rig.finish();
 }
 
+#[test]
+fn a_killed_job_with_many_open_files_ends_soon_all_the_same() {
+    let rig = Rig::new(&[]);
+    rig.put("texture", "x");
+    let job = rig.job("files = [os.open('texture', os.O_RDONLY) for _ in range(40)]; pause()");
+    let (mount, own) = (rig.node(0), [crate::common::network::disk_path(0)]);
+    rig.cut(&[(&own, &own)]);
+    rig.end_node(Fault::Kill, || {});
+    let began = std::time::Instant::now();
+    job.kill();
+    assert!(began.elapsed().as_secs() < 15, "it took {:?}", began.elapsed());
+    rig.cut(&[]);
+    wait_until("the successor", || super::rig::mounts(&mount) == 2);
+    rig.finish();
+}
+
 /// To read them all in one turn would cost the successor its lease, and the next one too.
 #[test]
 fn a_kernel_with_very_many_inodes_is_taken_over_at_the_first_try() {

@@ -39,6 +39,23 @@ fn nor_on_the_oldest_kernel() {
     busy_jobs_lose_nothing(&["--oldest-kernel"], false);
 }
 
+/// The hand-over drops the pages that a waiting read has pinned.
+#[test]
+fn a_read_into_a_shared_mapping_reaches_its_file() {
+    let rig = Rig::new(&[]);
+    rig.shell("cd 1; head -c 4096 /dev/zero > mapped; seq 100000 > source");
+    let job = rig.job(
+        "pages = mmap.mmap(os.open('mapped', os.O_RDWR), 0); fd = os.open('source', os.O_RDONLY); source = get('source').encode()
+say('at half'); n = lost = 0
+while not os.path.exists(f'{GO}.half'):
+    n = (n + 1) % 9999; os.preadv(fd, [pages], n); lost += pages[:] != source[n:n + 4096]
+say(lost)",
+    );
+    (0..8).for_each(|_| rig.upgrade());
+    job.expect(&["0"]);
+    rig.finish();
+}
+
 #[test]
 fn a_lock_stays_with_its_job_while_others_wait_for_it() {
     let rig = Rig::new(&[]);

@@ -70,6 +70,12 @@ impl Pins {
         }
     }
 
+    /// For a mapped file whose pages were dropped under an earlier process. A read that waits may have pinned them before.
+    pub fn inherit(&self, file: &Rc<File>) {
+        file.pages().were_dropped.set(true);
+        self.written_back(file);
+    }
+
     /// Notes an answer, with which `thread` has had so many `repeats` in a row.
     fn answer(&self, thread: u32, repeats: u32) {
         let (mut safe, mut all) = (self.safe_threads.borrow_mut(), self.repeats.borrow_mut());
@@ -159,6 +165,10 @@ impl Adapter {
         let changing = self.changing(&inode.file, Some(offset..offset + data.len() as u64)).await?;
         self.fs.write(&open.handle, WriteAt::Within(offset), data).await.map_err(errno)?;
         drop(changing);
+        if self.succession.get().is_some() {
+            // The tables know of no stake in this: the file has no pages, and the call is a read of another.
+            self.fs.flush(&open.handle).await.map_err(errno)?;
+        }
         self.cache.expire_attributes(&inode.file).await;
         Ok(())
     }

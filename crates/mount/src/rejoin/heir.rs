@@ -144,8 +144,10 @@ impl Heir {
         if is_awaited {
             let kept_until = Instant::from_nanos(self.tables.header.get(Field::CallersKeptUntil));
             let (held, device) = (Rc::downgrade(&self.held), self.device.clone());
+            // A killed program closes its files one after the other.
+            let delay = if request.opcode() == Some(Opcode::Flush) { Duration::ZERO } else { WATCHED_AFTER };
             spawn(async move {
-                sleep_until(kept_until.max(now() + WATCHED_AFTER)).await;
+                sleep_until(kept_until.max(now() + delay)).await;
                 while held.strong_count() > 0 {
                     if allmend_env::timeout(WATCHED_AFTER, procfs::killed(thread, false)).await.is_ok() {
                         held.upgrade()?.borrow_mut().get_mut(index)?.take()?;

@@ -216,6 +216,9 @@ impl Adapter {
             self.handles.as_number(number, || self.opened(inode, handle, flags, mapper));
             last = Some(to_wire(&attr));
         }
+        if inode.file.is_mapped() {
+            self.pins.inherit(&inode.file);
+        }
         Ok(last)
     }
 
