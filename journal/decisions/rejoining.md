@@ -119,3 +119,35 @@ Each has a test in `tests/rejoining/jobs.rs`.
 - Before Linux 6.9 the kernel cannot send requests again. The node then keeps a copy of each, and the successor answers on the same open device.
 - The watchdog must not raise sizes to hide the ends of files, as it does for a dead mount: an append that waits would take 2^62 for its offset.
 - In an upgrade a wait for a lock cannot be ended with `EINTR`. Without a signal, the kernel's `ERESTARTSYS` would reach the program. It is left unanswered instead.
+
+### Found by an independent check
+
+- **A read into a shared mapping was lost in an upgrade,** 42 times in 40 upgrades. The kernel had pinned the page, the hand-over dropped it, and only the old process knew of that write-back.
+  I had gone through what the kernel holds, and not through what the node knows about it. A successor now assumes that every mapped file has just lost its pages. It also makes the bytes that it writes for such a read durable, since no table has them.
+- **A killed job took a second for each open file to end** while its mount had no node: each close was watched only after a second. Closes are now watched at once.
+- **Not mended:** `getcwd` can show the old path for some 0.2 s after a takeover, if another node moved the directory meanwhile. Following a move needs the directories' locks, which the held calls have, so it cannot come first.
+
+The simulation (`tools/sim/tests/rejoining.rs`) passed 440 seeds, in which some 48,700 jobs succeeded and 1,630 failed with a reason. It has no planted bug yet to show what it would catch, and it did not find the lost read.
+
+### What it costs
+
+`allmend measure` on 32 idle cores, one run each of 2 to 4 s, in operations a second. Each column adds one thing.
+
+| | Without `--rejoin` | Tables, probe and short leases (`--lazy-names --confirm-within 400ms`) | Commits within 5 ms (`--lazy-names`) | Durable names (the default) |
+|---|---|---|---|---|
+| `farm`, 64 nodes | 47,000 | 54,800 | 50,600 | 51,900 |
+| `private`, 64 nodes | 73,900 | 83,300 | 72,500 | 70,800 |
+| `private`, 1 node, 250 us to the disk | 5,410 | not run | 4,790 | 4,060 |
+| `stream`, 8 nodes, MiB/s written | 2,180 | not run | 2,280 | 2,090 |
+
+The second column cannot really beat the first, so single runs differ by 15% or more, and the rows of 64 nodes show no cost beyond that. Durable names show where nothing overlaps a round trip: 15% by themselves.
+They stay on, since without them a script can go on after a step that has lost its change. `rm -r` and `tar x`, which would pay most, were not measured.
+
+| `farm` under faults, two nodes at a time | Mounts back after | Longest wait on a healthy node | Wrong answers |
+|---|---|---|---|
+| 10 nodes at 1,500 a second on 4 cores of a busy machine, a kill every 4 s | 0.7 to 1.1 s | 0.62 s | 0 |
+| 64 nodes at 40,000 a second, a kill every 4 s | 1.0 to 2.6 s | 8.0 s | 0 |
+| The same, a pause of 2 s every 6 s | 2.4 to 3.3 s | 5.9 s | 0 |
+
+The last two rows miss the aim of half a second, and are not explained. That rate is 80% of the most that the machine could do, the warm-up was only 2 s, and waits count from when a call fell due, so much may be backlog.
+But the worst second after the last kill had no operation at all, and there was no run without faults to compare. `torture --rejoin` has run with 7 nodes only, so the share of jobs that fail is known only roughly.
