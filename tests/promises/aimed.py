@@ -244,4 +244,22 @@ class WrongDisk(Aside):
             self.observe("X11", bool(done.returncode) == (name != "mutual"), "mutual CHAP takes the wrong disk, or refuses the right one", disk=name, said=done.stderr[-300:])
 
 
-SCENES = {"confirmed": Confirmed, "silent": Silent, "cut-appends": CutAppends, "databases": Databases, "features": Features, "bypass": Bypass, "weak-preemption": WeakPreemption, "lio-reboots": LioReboots, "wrong-disk": WrongDisk}
+class Large(Model):
+    """Faults that end no mount, beside programs that know every byte of a large file: see `large.py`."""
+    FILES = 3
+
+    def prepare(self):
+        run, self.programs = self.run, {}
+        for name in (f"large{k}" for k in range(self.FILES)):
+            self.must(run.nodes[0], f"touch {name}")
+            self.programs[name] = run.spawn("scene", sys.executable, "-B", f"{os.path.dirname(__file__)}/large.py", f"{run.dir}/{name}", name, *(node.path for node in run.nodes))
+
+    def step(self):
+        self.run.strike_any(random.choice(["pause", "cut", "disk-cut", "disk-crash", "disk-stall", "failover"]))
+
+    def finish(self):
+        [it.terminate() for it in self.programs.values()]
+        self.observe("F1", not any(it.wait(60) for it in self.programs.values()), "large: a call fails; see scene.log")
+
+
+SCENES = {"large": Large, "confirmed": Confirmed, "silent": Silent, "cut-appends": CutAppends, "databases": Databases, "features": Features, "bypass": Bypass, "weak-preemption": WeakPreemption, "lio-reboots": LioReboots, "wrong-disk": WrongDisk}

@@ -246,6 +246,7 @@ class Run:
         keeper.start()
         while not time.sleep(between(0.5, 2.5) * opts.calm) and now() < self.began + opts.seconds:
             self.scene.step(), self.settle()
+        self.scene.finish()
         if not opts.local:  # all nodes and the disk die under load
             self.event("fault", kind="kill", mounts=[n.name for n in self.nodes], fatal=True, start=now())
             self.server.kill(), [n.send(signal.SIGKILL) for n in self.nodes], [self.ended(n) for n in self.nodes]

@@ -48,6 +48,9 @@ class Scene:
         if kind := random.choice(self.kinds or [None]):
             self.run.strike_any(kind)
 
+    def finish(self):
+        """After the last step, before the last crash."""
+
     def relent(self):
         """After the last crash, before the audit."""
 
