@@ -6,7 +6,7 @@ use std::path::Path;
 use std::thread;
 use std::time::Duration;
 
-use rustix::fs::{AtFlags, OFlags, fgetxattr, statat};
+use rustix::fs::{AtFlags, OFlags, XattrFlags, fgetxattr, setxattr, statat};
 use rustix::io::Errno;
 use rustix::mount::{UnmountFlags, unmount};
 
@@ -50,6 +50,15 @@ fn cache_for_long(node: &Node, call: impl Fn()) {
         call();
         requests(node, &["getattr"]) == before
     });
+}
+
+/// Gives `dir` an ACL that denies user 1001 everything.
+fn shut_out_stranger(dir: &Path) {
+    let entries =
+        [(1u32, 7, u32::MAX), (2, 0, 1001), (4, 5, u32::MAX), (0x10, 5, u32::MAX), (0x20, 5, u32::MAX)];
+    let words =
+        [2].into_iter().chain(entries.into_iter().flat_map(|(tag, rights, id)| [tag | rights << 16, id]));
+    setxattr(dir, ACL, &Vec::from_iter(words.flat_map(u32::to_le_bytes)), XattrFlags::empty()).unwrap();
 }
 
 fn acl_of(dir: &File) -> Result<usize, Errno> {
@@ -174,7 +183,9 @@ fn a_new_owner_may_use_a_name_that_was_trusted() {
 fn a_quiet_directory_is_closed_at_once_by_a_mode_or_an_acl_from_elsewhere() {
     let farm = Farm::new(2);
     let (node, mut round) = (farm.node(1), 0);
-    for change in ["chmod 700", "setfacl -m u:1001:-"] {
+    let changes: [fn(&Path); 2] =
+        [|dir| fs::set_permissions(dir, Permissions::from_mode(0o700)).unwrap(), shut_out_stranger];
+    for change in changes {
         // On a busy machine the timeout may have run out before the change.
         wait_until("a long timeout to be ended", || {
             round += 1;
@@ -183,7 +194,7 @@ fn a_quiet_directory_is_closed_at_once_by_a_mode_or_an_acl_from_elsewhere() {
             cache_for_long(&node, || enter().unwrap());
             cache_absence(&node, &format!("{round}/absent"));
             let ended = node.counter("/fuse/timeouts_ended");
-            farm.shell(&format!("{change} 0/{round}"));
+            change(&farm.path(0, round.to_string()));
             assert_eq!(enter().unwrap_err().raw_os_error(), Some(libc::EACCES));
             farm.shell(&format!("setfacl -b 0/{round}; chmod 755 0/{round}"));
             cache(&node, || enter().unwrap());

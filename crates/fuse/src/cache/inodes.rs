@@ -156,7 +156,7 @@ impl File {
         self.inodes.borrow().values().filter_map(Weak::upgrade).any(|inode| condition(&inode))
     }
 
-    pub(super) fn for_each_inode(&self, mut work: impl FnMut(&Inode)) {
+    pub fn for_each_inode(&self, mut work: impl FnMut(&Inode)) {
         self.inodes.borrow().values().filter_map(Weak::upgrade).for_each(|inode| work(&inode));
     }
 

@@ -63,6 +63,8 @@ pub struct Waiting {
     opcode: Opcode,
     header: InHeader,
     flush: Option<FlushIn>,
+    /// The directory to which a rename goes.
+    new_parent: Option<NodeId>,
     fills_pages: bool,
     saves_pages: bool,
     /// For a lookup of one of our own walks, when its time is up.
@@ -75,6 +77,8 @@ pub struct Waiting {
 impl Waiting {
     pub fn new(opcode: Opcode, request: &Request) -> Self {
         let flush = if opcode == Opcode::Flush { request.peek().ok() } else { None };
+        let new_parent =
+            request.peek().ok().filter(|_| matches!(opcode, Opcode::Rename | Opcode::Rename2)).map(NodeId);
         let is_cached = |read: TransferIn| read.flags & TRANSFER_LOCK_OWNER == 0;
         let fills_pages = opcode == Opcode::Read && request.peek().is_ok_and(is_cached);
         let is_mapped = |write: TransferIn| write.flags & WRITE_CACHE != 0;
@@ -84,6 +88,7 @@ impl Waiting {
             opcode,
             header: request.header,
             flush,
+            new_parent,
             fills_pages,
             saves_pages,
             deadline,
@@ -234,8 +239,9 @@ impl Adapter {
         waiting.interrupt.raise();
         // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.
         waiting.flush.iter().for_each(|flush| self.end_locks(flush));
-        // The kernel may be told of a failure, though the call has changed its file or its directory.
-        if let Some(inode) = self.cache.inode(NodeId(waiting.header.node)) {
+        // The kernel may be told of a failure, though the call has changed its file or its directories.
+        let changed = [NodeId(waiting.header.node)].into_iter().chain(waiting.new_parent);
+        for inode in changed.filter_map(|id| self.cache.inode(id)) {
             if waiting.opcode == Opcode::Setattr {
                 self.cache.doubt_names_of(&inode.file, |_| true);
             }

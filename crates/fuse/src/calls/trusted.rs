@@ -121,6 +121,17 @@ impl Adapter {
         self.cache.inode(self.cache.inode(*dir)?.entries().trusted_under(name)?)
     }
 
+    /// Doubts a `name` that a call here is about to take out of `dir`, in each inode of that. The gates may stay open, since
+    /// they are closed before another node can see the change, or the caller be told of a failure.
+    pub(super) fn doubt_going(&self, dir: &Inode, name: &[u8]) {
+        dir.file.for_each_inode(|dir| {
+            dir.entries()
+                .trusted_under(name)
+                .and_then(|id| self.cache.inode(id))
+                .map(|inode| self.cache.doubt(&inode));
+        });
+    }
+
     /// What the kernel has under each of `names`, for a call that has their directories locked. Either its thread has
     /// looked a name up, or that is on record as trusted. If it cannot be told which, the call is sent back.
     pub(super) fn meant<const N: usize>(
