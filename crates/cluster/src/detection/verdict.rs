@@ -19,8 +19,8 @@ use allmend_format::view::State;
 use crate::Timing;
 use crate::liveness::silence::Port;
 
-/// No unrest delays a fence beyond this, so that a dead node is still recovered within 30 s.
-const STRETCHED_MAX: Duration = Duration::from_secs(15);
+/// No unrest delays the fence of a silent node beyond this, so that a dead one is still recovered within 30 s.
+const STRETCHED_MAX: Duration = Duration::from_secs(24);
 
 /// What a guardian knows of one ward. All times are on the watch clock.
 #[derive(Clone, Copy)]
@@ -93,7 +93,9 @@ pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
     let fence_after = timing.fence_after.max(seen.stated_patience.unwrap_or_default());
     let usual = match seen.port {
         Port::Refuses => seen.usual_patience.saturating_sub(seen.silence),
-        Port::Answers => stretched(seen.usual_patience.max(fence_after)).saturating_sub(seen.silence),
+        Port::Answers => {
+            seen.usual_patience.max(fence_after.mul_f64(seen.stretch) * 2).saturating_sub(seen.silence)
+        }
         Port::Silent => of_silent_port(stretched(fence_after), stretched(fence_after) / 3),
     };
     let dark = seen.is_dark_and_awaited.then(|| stretched(fence_after / 2).saturating_sub(seen.silence));
@@ -165,7 +167,12 @@ mod tests {
     fn unrest_ends_early_fences_and_delays_the_rest_but_not_that_of_a_process_that_has_ended() {
         let restless = Observations { stretch: 2.0, ..PAUSED };
         assert_eq!(verdict(restless), Verdict::Due(ms(11_650)));
-        assert_eq!(verdict(Observations { stretch: 16.0, ..PAUSED }), Verdict::Due(STRETCHED_MAX - ms(350)));
+        let overloaded = Observations { stretch: 16.0, ..PAUSED };
+        assert_eq!(verdict(overloaded), Verdict::Due(ms(95_650)));
+        assert_eq!(
+            verdict(Observations { port: Port::Silent, ..overloaded }),
+            Verdict::Due(STRETCHED_MAX - ms(350))
+        );
         let ended = Observations { port: Port::Refuses, usual_patience: ms(250), ..restless };
         assert_eq!(verdict(ended), Verdict::Dead(Cause::Silent));
     }

@@ -8,6 +8,7 @@ use allmend_format::NodeId;
 use allmend_format::view::{Roster, State};
 
 const WATCHERS: usize = 2;
+const NEARBY: usize = 6;
 
 /// One member's neighbours and recovery tasks in one view.
 #[derive(Debug, Default)]
@@ -18,6 +19,8 @@ pub(crate) struct Ring {
     pub watchers: Vec<NodeId>,
     /// The members from which it expects to hear.
     pub watched: Vec<NodeId>,
+    /// Those, and the next few. If they die together, nobody is left to miss the last of them.
+    pub nearby: Vec<NodeId>,
     /// The suspects that it must fence and recover if they turn out to be dead. Each suspect has one such
     /// *guardian*: the last trusted member before it on the ring.
     pub wards: Vec<NodeId>,
@@ -40,6 +43,7 @@ impl Ring {
             view,
             watchers: trusted().rev().take(WATCHERS).collect(),
             watched: trusted().take(WATCHERS).collect(),
+            nearby: trusted().take(NEARBY).collect(),
             wards: others
                 .iter()
                 .take_while(|(_, state)| !state.is_trusted())

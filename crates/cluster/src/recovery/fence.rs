@@ -16,7 +16,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_device::{Disk, Preempt};
-use allmend_env::{Bug, failpoint, now, planted, random, reached, sleep};
+use allmend_env::{Bug, failpoint, planted, random, reached, sleep};
 use allmend_format::slot::{Control, Fencers, ReservationKey, Tenant};
 use allmend_format::{NodeId, Slot};
 use futures::future::{join_all, try_join_all};
@@ -35,7 +35,7 @@ const LIVE_FENCER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Among fencers that all need a reset, the number of those who have stopped waiting doubles in this time.
 const RESET_SPACING: Duration = Duration::from_millis(200);
-const RESETS_AWAITED_MAX: u32 = 4;
+const RESETS_AWAITED_MAX: u32 = 8;
 
 /// Proof that an incarnation will never write again. No journal is replayed without one.
 #[derive(Clone, Debug)]
@@ -213,13 +213,16 @@ async fn await_anothers_reset(me: &Registrant, node: NodeId, rivals: usize) -> R
 }
 
 /// Gives the first fencer of `node` this much `time` to finish, and says whether it has.
+///
+/// That is on the watch clock. A reset stops everybody for a while, and would otherwise be the reason for the next.
 async fn await_record(me: &Registrant, node: NodeId, time: Duration) -> Result<bool> {
-    let (began, mut pause) = (now(), RECORD_POLL);
+    let (began, mut pause) = (me.clock.now(), RECORD_POLL);
     while me.control(node.slot, Reading::Hint).await?.tenant_if(node).is_some_and(|tenant| !tenant.fenced) {
-        if began.elapsed() >= time {
+        let left = time.saturating_sub(me.clock.since(began));
+        if left.is_zero() {
             return Ok(false);
         }
-        sleep(pause.min(time - began.elapsed().min(time))).await;
+        sleep(pause.min(left.max(RECORD_POLL))).await;
         pause = (pause * 2).min(RECORD_PATIENCE);
     }
     Ok(true)
