@@ -25,7 +25,16 @@ Seed 0, in virtual time. Each row takes out one change and leaves the rest.
 | | a blackout of 1,024, on a disk that cannot list so many names (an earlier run, without the clerk too) | 1,024 resets | 2 |
 | waiting for a fencer that beats (`recovery/fencer.rs`) | a fencer is held up for 5 s | a reset | none |
 
-1,024 simulated nodes mount at once in 5 s, and in 4 s after a blackout. A split of 513 from 511 took 8.5 s and left the larger side whole.
+1,024 simulated nodes mount at once in 5 s, and in 4 s after a blackout. A split of 513 from 511 took 5.7 and 7.3 s in two seeds, and left the larger side whole.
+
+## Real processes
+
+256 nodes with `--rejoin`, on three cores of a busy machine, one run: all mounted in 21.5 s, and had written 26.5 s after all were killed. 64 that were paused cost 10 s, and one that was cut off 8.2 s, since this is unrest throughout.
+One healthy node was fenced, [while it mounted](early-fences.md#what-went-wrong-on-the-way).
+
+**1,024 nodes on 32 cores did not come back from a blackout in 35 s** in the first run. All had mounted, and only the victims were fenced when 64 were paused or killed. But the restart made 105 resets and 10,500 new logins, with 326,000 sockets open.
+The simulator had shown none. There all die at one instant; here the killing takes a while, so the last to die have begun fences of the first. By reading, the loop was still there: the waits for a fencer and for another's reset ran on real time, and during a reset nobody beats,
+so each reset made live fencers look dead. Those waits are now on the watch clock.
 
 ## Suspicion
 
@@ -37,6 +46,9 @@ Having the clerk clear suspects was weighed and dropped. A recovery relies on on
 
 **Two acts on stale evidence** were found by the same test, and both were old. A watcher that kept losing the race for the view went on trying for seconds, and then accused a node that had long cleared itself. And it gave its verdicts after that, on readings from before:
 a node was fenced 5 s after it had begun to beat again. Verdicts now follow the reading at once, and an accusation is dropped after eight lost races.
+
+**Two limits were too tight.** Unrest delayed no fence beyond 15 s, and in some seeds a starved node took longer to log in again. It is now 24 s for a silent node, and unbounded but by the stretch for one that answers, which is not dead.
+And when three neighbours on the ring died together, the third was missed only by its next watcher, so a rack took 1.04 s. A node that misses both of its own now reads the next four too: 0.90 s.
 
 ## The survey
 

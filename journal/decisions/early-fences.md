@@ -29,6 +29,29 @@ The prototype wrote a heartbeat every 50 ms, which doubled the idle traffic. Tha
 - **A partition ends early only if it is clean:** each loser has itself reported, after five turns of its event loop, that it reaches nobody of a side with at least half of the members. One cut link, or a failure of the whole network, keeps the 2 s.
   The prototype had a node evict itself when four neighbours did not answer, which in a nearly even split cost the winning side nodes.
 
+## What it gives
+
+64 nodes on 32 idle cores, `farm` at 40,000 a second, two victims whose supervisors go with them. One run of each fault; ms from the fault. No answer was wrong, and nobody else was suspected.
+
+| | suspected | fenced | gone | longest wait in the next 10 s | of those, where the dead had never been |
+|---|--:|--:|--:|--:|--:|
+| `kill -9` | 12 | 221 | 419 | 487 | 100 |
+| pause | 237 | 344 | 442 | **520** | 223 |
+| power cut | 210 | 332 | 412 | **508** | 313 |
+| partition | 116 (survey) | 337 | 790 | 839 | 267 |
+
+The recoveries end within their 450 ms. **The longest wait misses 0.5 s by up to 20 ms,** since the calls that have piled up take 70 to 100 ms more on cores that are nine tenths busy. A lease of 200 ms would most likely meet it, and would outlast no lost heartbeat.
+
+The cost of the shorter lease, with the kernel's gates in place. `farm` flat out for 5 s, two runs each:
+
+| | operations a second | idle cores |
+|---|--:|--:|
+| no `--rejoin`, 500 ms | 71,600, 76,700 | 0.16, 0.15 |
+| `--rejoin`, 500 ms (`--fence-after 600ms`) | 68,900, 69,800 | 0.16, 0.17 |
+| `--rejoin`, 250 ms | 67,200, 67,400 | 0.16, 0.16 |
+
+So 250 ms costs 3% of the rate, and takes 250 ms off every death. No lease lapsed. It is the default.
+
 ## What went wrong on the way
 
 - **The notice was counted from the wrong view.** A recovery ended 180 ms after the *latest* view before the fence, not after the one that began the suspicion. With 700 ms in hand nobody had seen it. When a rack died, it added 138 to 201 ms to each recovery.
