@@ -62,3 +62,23 @@ The longest wait for a lock that the dead never held, simulated (`crates/locks/t
 | one rack of 3, 4 or 6 without power, among 24 nodes, its replays held back | 33 to 41 ms |
 
 Without `--rack`, a partition whose three keepers die waits for their replays.
+
+### Under load the aim is missed
+
+64 nodes at 40,000 operations a second on 32 otherwise idle cores, about 25 of them busy. Two nodes fail, three times, in one run of each kind. The control is the same code with detours and [passing](passing-a-silent-holder.md) turned off.
+
+    allmend measure --rejoin --fault stop --every 5 --down 2 -- --rate 40000 -d 15s --warm-up 3s
+
+| ms, for calls in directories where the dead had never been | paused: off | on | killed: off | on |
+|---|--:|--:|--:|--:|
+| the longest after each fault | 545, 608, 226 | 213, 560, 134 | 423, 555, 79 | 131, 558, 550 |
+| the longest create after each | 309, 229, 56 | 141, 88, 24 | 254, 366, 31 | 55, 316, 86 |
+| p99 of all calls in the run | 1,820 | 30 | 52 | 25 |
+
+The 1,820 comes from one stall of 2.8 s, whose cause I do not know, so it is no measure of the gain. The processor time was the same with and without.
+
+A pause costs less, but nothing like 50 ms, and for a kill these runs show no gain. **The causes were not found.** Waits of 550 ms are as long as the recovery, so those calls needed something that the dead held, and no keeper's patience explains them.
+Guesses, none of them checked: locks that the dead had prefetched, or had taken as a directory's owner or in a sweep; or a step that is charged for its earlier call elsewhere. The shorter waits may come from rounds that the cold start had stretched, since the warm-up was only 3 s.
+The next step is to log the lock behind each wait of over 50 ms.
+
+With 16 idle nodes, unoptimised and on a machine with a load of 100, the last of 48 untouched files was reached 127 ms after a pause and 109 ms after a cut, in one trial each. A partition and a loss of power were not measured under load.
