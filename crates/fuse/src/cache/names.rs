@@ -323,3 +323,6 @@ impl Cache {
         doubted
     }
 }
+
+#[cfg(test)]
+mod tests;

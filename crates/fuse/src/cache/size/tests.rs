@@ -19,12 +19,12 @@ use crate::protocol::reply::Reply;
 const OWN: u32 = 9;
 
 #[derive(Default)]
-struct Slow {
+pub struct Slow {
     size: Cell<u64>,
     notifications: Cell<u32>,
     has_let_all_run: Cell<bool>,
     /// Whether the threads wait for a processor, and not for a page.
-    is_starved: Cell<bool>,
+    pub is_starved: Cell<bool>,
     /// Whether a higher priority gets them one.
     heeds_loans: Cell<bool>,
     /// Whether those that sleep do so on an inode's lock.
@@ -127,7 +127,7 @@ impl Kernel for Slow {
 }
 
 /// Plays `scene` with an empty file that is open.
-fn play(scene: impl AsyncFnOnce(&Slow, &Cache, &Rc<Inode>)) {
+pub fn play(scene: impl AsyncFnOnce(&Slow, &Cache, &Rc<Inode>)) {
     play_on_kernel(true, scene);
 }
 

@@ -1,0 +1,41 @@
+//! The windows that are too narrow for a simulation to meet often.
+
+use super::*;
+use crate::cache::size::tests::play;
+
+const THREAD: u32 = 7;
+
+/// Lets the kernel trust `inode` in the root, which is returned.
+fn trust_in_root(cache: &Cache, inode: &Inode) -> Rc<Inode> {
+    let root = cache.inode(NodeId::ROOT).unwrap();
+    assert!(cache.trust(&root, &(root.id, "name".into()), inode, THREAD).is_some());
+    root
+}
+
+#[test]
+fn a_name_is_not_expired_before_the_thread_that_is_to_trust_it_has_run() {
+    play(async |kernel, cache, inode| {
+        kernel.is_starved.set(true);
+        let root = trust_in_root(cache, inode);
+        cache.lose_names_of(&inode.file);
+        let mut expire = std::pin::pin!(cache.expire_doubted(&root));
+        assert!(timeout(60 * WAIT_MAX, &mut expire).await.is_err());
+        assert_eq!(cache.counters.names_expired.get(), 0);
+        cache.receipts.heard_from(THREAD);
+        expire.await;
+        assert_eq!(cache.counters.names_expired.get(), 1);
+    });
+}
+
+#[test]
+fn no_gate_opens_once_a_lease_has_been_found_void() {
+    play(async |_, cache, inode| {
+        let root = trust_in_root(cache, inode);
+        let opens = || !cache.open_gate(&root, now() + WAIT_MAX, THREAD, true).length.is_zero();
+        assert!(opens());
+        cache.doubt_all_names();
+        assert!(!opens());
+        cache.note_expiry(inode);
+        assert!(opens());
+    });
+}
