@@ -150,4 +150,5 @@ They stay on, since without them a script can go on after a step that has lost i
 | The same, a pause of 2 s every 6 s | 2.4 to 3.3 s | 5.9 s | 0 |
 
 The last two rows miss the aim of half a second, and are not explained. That rate is 80% of the most that the machine could do, the warm-up was only 2 s, and waits count from when a call fell due, so much may be backlog.
-The worst second after a fault had 32,000 to 42,000 operations. There was no run without faults to compare. `torture --rejoin` has run with 7 nodes only, so the share of jobs that fail is known only roughly.
+The worst second after a fault had 32,000 to 42,000 operations. There was no run without faults to compare. `torture --rejoin` has run with 7 nodes only, on a machine with four times as many runnable threads as cores. There 1 of 93 renders that met a fault failed in one run, and 7 of 86 in a later one,
+where every barred render had a change that was not yet durable. So the aim of under 1% has not been shown.

@@ -187,12 +187,17 @@ fn a_killed_job_with_many_open_files_ends_soon_all_the_same() {
 #[test]
 fn a_kernel_with_very_many_inodes_is_taken_over_at_the_first_try() {
     let rig = Rig::new(&["--lazy-names"]);
-    let job = rig.job(
+    let job = rig.start_job(
+        0,
         "for d in range(300):
+    d % 30 or say(f'at directory {d}.')
     os.mkdir(str(d))
     for f in range(500): os.mknod(f'{d}/{f}')
 os.chdir('299'); os.fsync(os.open('.', os.O_RDONLY)); pause(); say(len(os.listdir('.')) + os.stat('../7/7').st_size)",
     );
+    // On a busy machine, making them takes longer than one wait allows.
+    (0..300).step_by(30).for_each(|made| _ = job.wait_for_log(&format!("at directory {made}.")));
+    job.wait_for_log("at half");
     rig.replace_node(Fault::Kill, || rig.put("7/7", "x"));
     rig.upgrade();
     job.expect(&["501"]);

@@ -87,18 +87,18 @@ impl Verdict {
             );
         }
         let (met, failed) = verdict.met.get(&Kind::Render).copied().unwrap_or_default();
-        let too_many = met >= 10 * FAILURES_ONE_IN && failed * FAILURES_ONE_IN >= met;
         verdict.promises = vec![
             ("a job that has had no error has lost nothing", lost),
             ("nor has it seen an old page, byte or name", misled),
             ("nor has it shared a lock", shared),
             ("only a fence or a kill of its own node fails a job, and no upgrade does", needless),
-            (
-                "under 1% of the renders that meet one fail",
-                Vec::from_iter(too_many.then(|| format!("{failed} of {met}"))),
-            ),
             ("every mount goes on, no call hangs, and fsck finds nothing", troubles),
         ];
+        // A short run cannot tell, and must not say that it was kept.
+        if met >= 10 * FAILURES_ONE_IN {
+            let too_many = (failed * FAILURES_ONE_IN >= met).then(|| format!("{failed} of {met}"));
+            verdict.promises.push(("under 1% of the renders that meet one fail", Vec::from_iter(too_many)));
+        }
         verdict
     }
 
