@@ -154,8 +154,8 @@ impl Adapter {
             };
             if !is_earlier_calls {
                 reached("a call may or may not have gone by a trusted name");
-                // A second try looks every name up (`LOOKUP_REVAL`).
-                return Err(Errno::STALE);
+                // A second try looks every name up (`LOOKUP_REVAL`), and cannot be sent back again.
+                return Err(self.second_try([names[0], names[N - 1]], request));
             }
             meant[index] = Some(Sighting::Shared(trusted.id));
         }
