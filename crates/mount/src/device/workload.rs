@@ -73,6 +73,28 @@ impl Workload {
             (self.since, self.spent) = (now(), Duration::ZERO);
         }
         self.spent += cost;
-        self.spent >= PERIOD / 2 && !std::mem::take(&mut self.spent).is_zero()
+        // A caller that has merely followed another is still alone. Callers must take turns while the work is done.
+        let take_turns = self.caller.1 > self.since;
+        take_turns && self.spent >= PERIOD / 2 && !std::mem::take(&mut self.spent).is_zero()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn begins_spell(threads: impl IntoIterator<Item = u32>) -> bool {
+        let mut workload = Workload::default();
+        workload.note_request(9);
+        threads.into_iter().any(|thread| {
+            workload.note_request(thread);
+            workload.spend(PERIOD / 4)
+        })
+    }
+
+    #[test]
+    fn a_caller_that_follows_another_begins_no_spell_and_two_that_take_turns_do() {
+        assert!(!begins_spell([1; 100]));
+        assert!(begins_spell([1, 2].repeat(50)));
     }
 }
