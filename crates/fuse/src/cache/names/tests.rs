@@ -7,6 +7,8 @@ const THREAD: u32 = 7;
 
 /// Lets the kernel trust `inode` in the root, which is returned.
 fn trust_in_root(cache: &Cache, inode: &Inode) -> Rc<Inode> {
+    // For `scripts/planted-bugs`.
+    std::env::var("ALLMEND_PLANT").into_iter().for_each(allmend_env::sim::plant);
     let root = cache.inode(NodeId::ROOT).unwrap();
     assert!(cache.trust(&root, &(root.id, "name".into()), inode, THREAD).is_some());
     root
