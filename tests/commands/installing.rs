@@ -475,6 +475,8 @@ fn the_units_command_says_when_it_is_ready_outlives_a_fence_and_a_reload_and_mou
     let (farm, dir) = volume();
     let setting = |key| UNIT.lines().find_map(|line| line.strip_prefix(key)).unwrap();
     assert_eq!((setting("Type="), setting("Restart=")), ("notify", "on-failure"));
+    // A mount that is lost ends with this status, with or without a supervisor.
+    assert!(setting("RestartPreventExitStatus=").split(' ').all(|status| status != "1"));
     let address = farm.dir().join("notify");
     let socket = UnixDatagram::bind(&address).unwrap();
     socket.set_read_timeout(Some(Duration::from_secs(60))).unwrap();

@@ -314,7 +314,9 @@ impl allmend_fuse::Kernel for Machine {
         let purpose = match self.kernel.call_of(thread) {
             Call::Stat | Call::Open => Purpose::Look { climbs: false },
             Call::Rename(flags) => {
-                let endings = self.kernel.paths_of(thread).map(|paths| paths.map(|it| ending(it.as_bytes())));
+                // Not every node may read its callers' memory.
+                let paths = self.kernel.paths_of(thread).filter(|_| self.mount.number.is_multiple_of(2));
+                let endings = paths.map(|paths| paths.map(|it| ending(it.as_bytes())));
                 Purpose::Rename { climbs: false, may_replace: flags != libc::RENAME_NOREPLACE, endings }
             }
             Call::Remove => Purpose::Remove { climbs: false },
