@@ -91,7 +91,9 @@ another user: `private` makes 3.3 such requests an operation on 6.18, and 1.0 on
 
 - `tests/coherence/gates.rs` passes on Linux 7.3 and in the guest on 6.1. Three of its tests also run with `--oldest-kernel`. None of 25 earlier reproducers for names and users shows its bug, and a minute of `torture --races --corners --deep-paths` passes.
 - Eight mistakes can be planted in the gates. The simulator catches four within 100 seeds. It missed the others in some hundreds, so tests aim at those.
-- About 38,000 seeds of `--syscalls` ran on successive versions, 22,000 of them with stalls and kills. Besides the above they found two bugs, both mended: a killed rename left its new name absent, and a call that was sent back for a trusted name lost its second try.
-- Four failures remain, none about names. In two a `splice` ended early after a stall of over 10 s, which was not diagnosed. In one a change through a descriptor said `EPERM` after a `chown` whose node had died. In one a thread started an open file's timeout 2 s late on a dead node, which
+- About 45,000 seeds of `--syscalls` ran on successive versions, 29,000 of them with stalls and kills. Besides the above they found two bugs, both mended: a killed rename left its new name absent, and a call that was sent back for a trusted name lost its second try.
+- Seed 406906 with stalls and kills fails. A rename had been answered, its thread had yet to run, and its kernel still took the new name for absent after another node had seen it. [That is allowed](../../docs/semantics.md) until the rename returns, but the other
+  node's look was a rename of that name to itself, which the checker counts as a change. Before, such a lookup waited for the directory's lock. To doubt a directory's absences at a downgrade too should end this; it was not tried.
+- Five other failures remain, none about names. In one a mount found no reservation. In two a `splice` ended early after a stall of over 10 s, which was not diagnosed. In one a change through a descriptor said `EPERM` after a `chown` whose node had died. In one a thread started an open file's timeout 2 s late on a dead node, which
   the real watchdog prevents and the model's does not.
 - `a_directory_is_followed_while_jobs_keep_renaming_between_other_directories` failed once in eleven runs, on an overloaded machine. The cause was not found.

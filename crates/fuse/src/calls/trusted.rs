@@ -121,8 +121,8 @@ impl Adapter {
         self.cache.inode(self.cache.inode(*dir)?.entries().trusted_under(name)?)
     }
 
-    /// Doubts a `name` that a call here is about to take out of `dir`, in each inode of that. The gates may stay open, since
-    /// they are closed before another node can see the change, or the caller be told of a failure.
+    /// Doubts a `name` that a call here is about to take out of `dir`, in each inode of that. The gates may stay open until the
+    /// call returns, since its own node may show the old name for that long. They are closed if its caller is let go.
     pub(super) fn doubt_going(&self, dir: &Inode, name: &[u8]) {
         dir.file.for_each_inode(|dir| {
             dir.entries()
