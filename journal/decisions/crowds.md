@@ -36,6 +36,9 @@ One healthy node was fenced, [while it mounted](early-fences.md#what-went-wrong-
 The simulator had shown none. There all die at one instant; here the killing takes a while, so the last to die have begun fences of the first. By reading, the loop was still there: the waits for a fencer and for another's reset ran on real time, and during a reset nobody beats,
 so each reset made live fencers look dead. Those waits are now on the watch clock.
 
+**That fix is not shown on real processes.** In the second run, on a host that took more of the cores' time, only 768 mounted. The other 256 gave up because the disk, on two cores, did not answer their first login in time; nobody was fenced.
+A mount should try that login again. The times of the first run's earlier phases were not kept.
+
 ## Suspicion
 
 The prototype stretched the timeouts by the number of suspects that clear themselves. That is kept, counting each node once so that one sick machine stretches nothing. **It was not enough.** A slow node needs three round trips to clear itself, and loses
@@ -73,6 +76,7 @@ The default stays 256 slots, since every mount reads every control sector. Journ
 
 ## What is left
 
+- The aims for 1,024 real processes are not met, or not measured: the start of all, the blackout, a rack in 1 s, and half the farm leaving under load.
 - Nodes that cannot rejoin still cost a view each to be declared void, so 64 of 1,024 take 4 s. The clerk cannot write those: each must be the very next view after its mark.
 - Heartbeats in the lobby hide each other when a thousand nodes share its 224 sectors. A fencer there counts as alive if anybody beats in its sector.
 - With one cut link in a large cluster, the judge sees only that link, and may evict the sounder end.

@@ -60,6 +60,7 @@ So 250 ms costs 3% of the rate, and takes 250 ms off every death. No lease lapse
   A watcher now looks at the very moment that a heartbeat is overdue. Each announcement puts its alarm off, so this wakes no idle node.
 - **Four times the lateness was too little** without the 100 ms: a node that had just been paused for 200 ms was fenced in a pause of 350.
 - **A healthy node was fenced while it mounted,** when 256 processes started on three cores. It logged nothing for 1.8 s, most likely because its thread was in the kernel. Lateness gives no warning of the first such stall, so a node now says beforehand that it is going to mount.
+- **Then a node that was paused just after it had mounted got 3 s,** since its last heartbeat still asked for them. It now sends another at once. The test for that found that a heartbeat off the grid could be announced up to 50 ms late.
 
 ## Not built
 

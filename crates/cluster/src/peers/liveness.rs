@@ -35,7 +35,12 @@ impl Peers {
                 () = self.me.heartbeat_sent.notified() => {}
                 () = alarm.sleep_until(self.me.next_at(pace)) => {}
                 () = self.asked.notified(), if pace == Pace::Idle => {
-                    alarm.sleep_until(self.me.next_at(Pace::Busy)).await;
+                    // A heartbeat that is hurried does not keep to the grid.
+                    tokio::select! {
+                        biased;
+                        () = self.me.heartbeat_sent.notified() => {}
+                        () = alarm.sleep_until(self.me.next_at(Pace::Busy)) => {}
+                    }
                 }
             }
         }

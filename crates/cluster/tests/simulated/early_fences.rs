@@ -226,3 +226,16 @@ fn a_node_that_is_about_to_block_or_is_leaving_gets_the_usual_patience() {
         assert!(time_until_gone(&farm, &[1]).await < ms(500));
     });
 }
+
+#[test]
+fn one_that_falls_silent_just_after_it_has_mounted_is_fenced_early() {
+    simulate(16, async || {
+        let farm = start(3, 1).await;
+        let node = farm.node(1);
+        farm.host(1).spawn(async move { drop(node.ask_for_patience().await) }).await;
+        sleep(ms(2)).await;
+        farm.host(1).pause();
+        // The longer lease that it has just had must run out.
+        assert!(time_until_gone(&farm, &[1]).await < ms(750));
+    });
+}
