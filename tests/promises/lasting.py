@@ -12,7 +12,7 @@ class Rejoin(Scene):
     """Every mount has `--rejoin`, and keeps its clients when its node is killed, fenced or upgraded. `successors.py` says what they may meet."""
     mount_options, rejoins = ["--rejoin"], True
     also = {"B9": "R2", "B2": "R3", "F1": "R4", "N6": "R2", "N1": "R7", "F7": "R1"}
-    OWN_FAULTS = ["kill", "pause", "long-pause", "power-cut", "long-cut", "upgrade"]
+    OWN_FAULTS = ["kill", "pause", "long-pause", "power-cut", "long-cut", "fence", "upgrade"]
 
     def prepare(self):
         self.offset = time.time() - now()
@@ -23,7 +23,7 @@ class Rejoin(Scene):
         return [datetime.datetime.fromisoformat(it + "+00:00").timestamp() - self.offset for it in times]
 
     def step(self):
-        kind, (node, other) = random.choice(self.kinds + ["upgrade"] * (1 + len(self.kinds) // 5)), random.sample(self.run.nodes, 2)
+        kind, (node, other) = random.choice(self.kinds + ["upgrade", "upgrade", "fence"] * (len(self.kinds) > 5)), random.sample(self.run.nodes, 2)
         if kind == "two":
             second = threading.Timer(between(0, 1), self.strike, [random.choice(self.OWN_FAULTS), other])
             second.start(), self.strike(random.choice(self.OWN_FAULTS), node), second.join()
@@ -45,6 +45,7 @@ class Rejoin(Scene):
             elif kind == "long-pause": send(signal.SIGSTOP), fenced(), time.sleep(between(0, 1.5)), send(signal.SIGCONT)
             elif kind == "power-cut": node.cut("0.0.0.0/0"), send(signal.SIGSTOP), fenced(), send(signal.SIGKILL), time.sleep(between(0, 1.5)), node.cut()
             elif kind == "long-cut": node.cut(*(n.address for n in run.nodes if n is not node)), fenced(), time.sleep(between(0, 1.5)), node.cut()
+            elif kind == "fence": run.tool("fence", f"node{node.i}")
             elif random.random() < 0.5: node.process.send_signal(signal.SIGHUP)
             else: node.take_over()
             if kind != "pause":
