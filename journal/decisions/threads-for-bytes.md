@@ -103,6 +103,8 @@ At first a caller counted as alone after four requests in a row. A thread that l
 
 Senders first took replies from 128 KiB on. `farm` reads assets of up to 256 KiB, so each of its nodes soon had two senders, for a few replies a second. They now begin at 512 KiB.
 
+**A lone reader started them too,** once in a run of all tests. A caller counted as in company for 10 ms after any other, and a fast one fills a period in 2 ms. Callers must now take turns within the period.
+
 ## Sessions that only read
 
 An earlier prototype gave each a whole initiator, which logged in again by itself. After a restart of the disk from a snapshot, it could have answered while the node's own path was still being vetted.
