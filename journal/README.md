@@ -422,5 +422,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`up` ends with status 0 though a node has died while leaving](bugs/up-hides-a-node-that-fails-while-leaving.md)
 - [Waits for a caller's rights gave up, and answered](bugs/waits-for-rights-gave-up-and-answered.md)
 - [Waits at the kernel's edge gave up, and went on as if they had succeeded](bugs/waits-gave-up-and-went-on.md)
+- [An unlink succeeded though its commit had failed](bugs/unlink-succeeded-though-its-commit-failed.md)
 - [A mapped file stood still for 10 to 45 s while two nodes truncated it](bugs/write-back-was-taken-for-its-senders-next-call.md)
 - [One node with a wrong MTU got every healthy node fenced](bugs/wrong-mtu-gets-healthy-nodes-fenced.md)

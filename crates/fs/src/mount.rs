@@ -95,7 +95,12 @@ impl Fs {
         fs.orphans.spared.is_in_transit.set(config.is_successor);
         mounted.replace(Rc::downgrade(&fs));
         let watched = fs.clone();
-        let watchdog = env::spawn(async move { watched.cluster.stop(watched.journal.failed().await) });
+        let watchdog = env::spawn(async move {
+            match watched.journal.failed().await {
+                error if error.is_fenced() => watched.cluster.stop_as_fenced(),
+                error => watched.cluster.stop(error),
+            }
+        });
         fs.life.tasks.borrow_mut().push(watchdog);
         let started = tokio::select! {
             biased;

@@ -291,6 +291,11 @@ impl Journal {
         never.expect_err("only a failure ends this wait")
     }
 
+    /// Whether that wait is over.
+    pub fn has_failed(&self) -> bool {
+        self.shared().check().is_err()
+    }
+
     /// Its counters.
     pub fn stats(&self) -> Stats {
         let state = self.state();

@@ -217,7 +217,9 @@ impl Fs {
     /// Fails on a node that has stopped or has met its fence, and so makes nothing durable any more.
     pub fn expect_not_stopped(&self) -> Result<()> {
         self.expect_unfenced()?;
-        self.cluster.why_stopped().map_or(Ok(()), |_| Err(Error::Stopped))
+        // The calls that a failed journal wakes may run before the task that stops the node for it.
+        let is_stopped = self.journal.has_failed() || self.cluster.why_stopped().is_some();
+        if is_stopped { Err(Error::Stopped) } else { Ok(()) }
     }
 
     /// Opens the file that is `locked`.

@@ -4,7 +4,7 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::fence_by_order;
+use allmend_cluster::{Stopped, fence_by_order};
 use allmend_env::sim::{self, Fault};
 use allmend_env::{self as env, sleep};
 use allmend_fs::{
@@ -83,6 +83,35 @@ fn a_close_on_a_fenced_node_does_not_confirm_a_buffered_write() {
         assert!(matches!(confirm.await, (Err(_), Err(_))));
         rig.kill(&writer);
     });
+}
+
+/// A mount that outlives its node holds back a reply by this, in the very turn in which the commit has failed.
+#[test]
+fn a_node_counts_as_stopped_as_soon_as_a_commit_has_failed() {
+    for seed in 0..20 {
+        on_seeded_volume(seed, 256 * MIB, async |rig| {
+            let (writer, survivor) = (rig.mount().await, rig.mount().await);
+            let dir = writer.run(async |fs| mkdir(fs, fs.root(), "own").await).await;
+            writer.run(async move |fs| put(fs, dir, "f", b"").await.unwrap()).await;
+            sleep(ms(1000)).await;
+            let _slow = Trap::set("journal.commit.before_write", Fault::Delay(ms(10)));
+            let unlink = writer.run(async move |fs| {
+                fs.unlink(dir, b"f").await.unwrap();
+                (fs.commit_all().await, fs.expect_not_stopped(), fs.stopped().await)
+            });
+            sleep(ms(5)).await;
+            writer.host.pause();
+            survivor.run(async move |fs| find(fs, dir, "f").await.unwrap()).await;
+            writer.host.resume();
+            // A supervisor gives up on nodes that keep stopping for any other reason.
+            let seen = unlink.await;
+            assert!(
+                matches!(seen, (Err(_), Err(_), Stopped::Fenced | Stopped::Evicted)),
+                "seed {seed}: {seen:?}"
+            );
+            rig.kill(&writer);
+        });
+    }
 }
 
 #[test]

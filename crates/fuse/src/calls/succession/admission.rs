@@ -255,10 +255,12 @@ impl Adapter {
             // The error may be the first sign of a fence.
             _ = Box::pin(self.fs.cluster().restate()).await;
         }
-        if self.fs.expect_not_stopped().is_err() && self.is_serving() {
-            return pending().await;
+        match self.fs.expect_not_stopped() {
+            Err(_) if self.is_serving() => pending().await,
+            // No successor follows a node that is leaving, and the change may not be durable.
+            Err(_) if kind == Kind::Change => Err(Errno::IO),
+            _ => answer,
         }
-        answer
     }
 
     /// Notes all that `answer` makes true. The reply must follow in this turn.
@@ -308,7 +310,7 @@ impl Adapter {
     pub(in crate::calls) async fn confirm_for_successor(&self) {
         if self.succession.get().is_some_and(|it| it.precautions.confirms_names) {
             failpoint("fuse.confirm.begin").await;
-            // It fails only if the node has stopped, and then the call gets no answer.
+            // It fails only if the node has stopped, and then `carry_out_admitted` lets no success out.
             _ = Box::pin(self.fs.commit_all()).await;
         }
     }
