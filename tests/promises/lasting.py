@@ -65,6 +65,17 @@ class Quotas(Scene):
         """The first quota makes the quota file, which stays."""
         self.must(self.run.nodes[0], f"mkdir -m 777 full && {ALLMEND} quota set full --bytes {self.LIMIT} --files 1000 > /dev/null")
 
+    def prepare(self):
+        """What must still work at a limit, and what must not."""
+        first, second = self.run.nodes[:2]
+        self.must(first, f"mkdir tight && cd tight && seq 99999 | tee old > gone && fallocate -l 1M aside && {ALLMEND} quota set . --bytes 8M > /dev/null")
+        rename = """python3 -c 'import os; os.rename("new", "../new")'"""
+        for command, wanted in [("cat /dev/zero > fill", "quota exceeded"), ("dd if=/dev/urandom of=old bs=4k count=9 conv=notrunc,fsync status=none && echo done", "done"),
+                                ("dd if=/dev/urandom of=aside bs=64k count=16 conv=notrunc,fsync status=none && echo done", "done"), ("mv old new && truncate -s 9 new && rm gone && echo done", "done"),
+                                (rename, "cross-device link"), ("ln new ../new", "cross-device link"), ("df -B1M --output=size .", " 8")]:
+            said = self.ask(second, f"cd tight && {command}")
+            self.observe("O16", said and wanted in said, "a call at a quota's limit or edge gives the wrong answer", command=command, said=said)
+
     def quotas(self, node):
         said = self.ask(node, f"{ALLMEND} quota show . --json")
         return {it["path"]: it for it in json.loads(said)} if said and said[0] == "[" else None
