@@ -32,6 +32,7 @@ Then the same reader tried to get a wrong answer out of the new short cuts. Chan
 | The judge of `tests/promises` | Each new excuse needs a takeover or a quota, which the old scenes do not have. |
 | `verdict.rs`: an overloaded node gets 96 s | Only if its port answers. The old bound is still asserted for a silent one. |
 | Four planted bugs left the simulator's list | All four are new, and each has a test aimed at it. |
+| The scene `rejoin` adds its own upgrades only to a long list of faults | A short list can name `upgrade` itself. The usual run has gained fences by order. |
 | The benchmarks | No old load's work or check has changed. |
 | `.config/nextest.toml` | Unchanged. |
 
@@ -61,6 +62,13 @@ but the manual said that every call fails. It now says this.
 A `CachedReader` goes by the old end, so it works again until the recall of its file begins. Such a node has answered from its caches all along, before it saw the mark.
 
 These attempts killed no caller. So they missed the absence that outlived a killed rename, which an old test then found ("Close the gate of a killed rename's new directory too").
+
+## A seed that fails
+
+Of 2,000 plain seeds and 2,000 with `--syscalls`, one failed, and is not mended. It is `--syscalls` 745, at "Answer no change whose commit has failed".
+A rename of a directory said `ENOENT`, though another node had only replaced its source, so the name was never absent. It changed nothing.
+The error is the answer to the kernel's `GETATTR` of the replaced directory. It seems to come from `pass_through_removed`, which spares a source only if its lookup gave a shared inode.
+That rule is the same in `2f872a54`. Whether this call had a private inode was not confirmed.
 
 ## Why writes of 4 KiB look slower
 
