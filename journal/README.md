@@ -142,6 +142,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 - [Two tests fail on Linux 6.18](bugs/two-tests-fail-on-linux-6-18.md)
 - [On Linux 6.18, io_uring read the same bytes again and again](bugs/a-ring-read-on-from-its-start.md)
+- [A change showed on another node before it showed on its own](bugs/a-change-showed-elsewhere-before-at-home.md)
 - [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
 - [A disk that was put back to a snapshot under a live node was destroyed](bugs/a-disk-was-put-back-under-a-live-node.md)

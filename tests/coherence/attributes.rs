@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, Permissions};
 use std::io::{Seek, SeekFrom};
-use std::os::unix::fs::{MetadataExt, PermissionsExt};
+use std::os::unix::fs::{MetadataExt, PermissionsExt, fchown};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use super::{ROUNDS, open_cached, read_at, read_write};
@@ -98,5 +98,27 @@ fn modes_owners_and_link_counts_show_and_are_enforced() {
          chmod 6777 0/file; stat 1/file; guest sh -c 'echo more >> 1/file'
          [ $(stat -c %a 1/file) = 777 ]; [ $(stat -c %a 0/file) = 777 ]",
     );
+    farm.finish();
+}
+
+#[test]
+fn a_new_owner_that_another_node_has_seen_shows_on_the_node_whose_chown_is_still_under_way() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "frame"), "").unwrap();
+    let [here, there] = [0, 1].map(|node| File::open(farm.path(node, "frame")).unwrap());
+    let owner = |file: &File| file.metadata().unwrap().uid();
+    for uid in 7000..7012 {
+        // The kernel is given a timeout only for attributes that have stood for a while.
+        let began = std::time::Instant::now();
+        while began.elapsed().as_millis() < 450 {
+            owner(&here);
+        }
+        std::thread::scope(|scope| {
+            scope.spawn(|| fchown(&here, Some(uid), None).unwrap());
+            while owner(&there) != uid {}
+            assert_eq!(owner(&here), uid);
+        });
+    }
+    drop((here, there));
     farm.finish();
 }
