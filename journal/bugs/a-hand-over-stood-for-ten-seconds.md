@@ -9,6 +9,9 @@ The promise checker upgraded nodes under the loads `saves` and `locks`. In 2 of 
 
     tests/promises/check.py DIR --scene rejoin --faults upgrade --jobs saves,locks
 
+It has a worse form, seen once on `a9c54a8e`. The bequest was placed, and the old node then did not leave for 30 s, until its trustees had given up its locks. All its programs waited 31 to 33 s,
+and so did another node's change of a file that it had open. A job that held a lock just then would have been barred.
+
 ## Cause
 
 Not traced. By reading, it is a circle. `Fs::bequeath` needs the locks of the open files, and runs while the calls of programs are put off. Another node's change of such a file may need
