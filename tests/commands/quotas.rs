@@ -165,8 +165,12 @@ fn writers_stop_at_the_limit_although_one_is_killed() {
 
     // What the dead node had buffered is free again once it has been recovered.
     farm.mount(3);
-    assert_eq!(write_until_stopped(&farm.path(3, "show/last")), ErrorKind::QuotaExceeded);
+    let last = farm.path(3, "show/last");
+    let refusal = File::create(&last).err().map(|error| error.kind());
+    assert_eq!(refusal.unwrap_or_else(|| write_until_stopped(&last)), ErrorKind::QuotaExceeded);
     let used = shown(&farm, &farm.path(0, "show"))[0]["bytes"].as_u64().unwrap();
+    // The others may have spent its allowance again while it was silent. Only then may even an empty file be refused.
+    assert!(refusal.is_none() || used >= LIMIT, "a create was refused with {used} bytes in use");
     assert!((LIMIT - MIB / 4..LIMIT + LIMIT / 8).contains(&used), "{used} bytes");
     farm.finish();
 }
