@@ -20,6 +20,6 @@ The new timeout in the reply that makes an inode was suspected first. And two pr
 
 ## Fix
 
-Any recall, one that only lowers the lock too, ends the timeouts and doubts a directory's absences. That costs one `GETATTR` after it. The aimed tries then failed 0 of 16. Seed 406906 was not run again.
+Any recall, one that only lowers the lock too, ends the timeouts and doubts a directory's absences. That costs one `GETATTR` after it. The aimed tries then failed 0 of 16. Seed 406906 passes too, but the fix changes its course, so that proves little.
 
 Test: `a_new_owner_that_another_node_has_seen_shows_on_the_node_whose_chown_is_still_under_way`.
