@@ -117,6 +117,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 ## Checks
 
 - [speeds](checks/speeds-up-to-4eb8f01.md): every benchmark up to `4eb8f01`, with MooseFS, CephFS and GlusterFS, and [a plot of two kills](checks/plots/kills.svg).
+- [speeds with caches](checks/speeds-with-caches.md): trusted names and the node's cache beside `4eb8f01` and MooseFS, and a series that a busy host spoiled.
 - [scale](checks/scale-up-to-4eb8f01.md): 16 machines, 512 nodes, ten million files and an aged volume, and [a plot of the faults](checks/plots/scale-faults.svg).
 - [torture](checks/torture-up-to-4eb8f01.md): every long run, and each change to the checker.
 - [campaigns](checks/campaigns-up-to-4eb8f01.md): millions of the simulator's seeds, and what they found.

@@ -4,7 +4,7 @@ All are on machines of 32 cores. The code was frozen at `ae50688`.
 
 ## Speed
 
-`4eb8f01` and `a518c78` in turn, 64 nodes, Linux 6.18, on a machine that ran nothing else. [performance.md](../../docs/performance.md#method) has the commands. No run had a wrong answer, an error or a hung call, and `fsck` was clean after each.
+`4eb8f01` and `a518c78` in turn, 64 nodes, Linux 6.18, on a machine that ran nothing else. The commands were `allmend measure --case farm --case private --case hotdir --runs 3 -- --warm-up 3s -d 6s` and `allmend measure --fault kill --every 12 --down 3 --runs 3 -- --rate 20000 --warm-up 4s -d 12s`. The second gave `a518c78` a p99 of 27 / 23 / 25 ms. No run had a wrong answer, an error or a hung call, and `fsck` was clean after each.
 
 | | `4eb8f01` | `a518c78` |
 |---|---|---|

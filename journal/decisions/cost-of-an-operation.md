@@ -1,8 +1,8 @@
 # What an operation costs, and what took some of that away
 
 **The problem.** `farm` on 64 nodes and 32 cores made 37,000 operations a second. The aim of 120,000 leaves 266 µs of CPU for each: the nodes, the kernel,
-the stand-in disk and the driver together. Trusted names cut the number of requests. This is about all the rest. **The aim was not shown to be met:**
-the last quiet measurement, before the two largest changes below, gave 57,000 to 65,000.
+the stand-in disk and the driver together. Trusted names cut the number of requests. This is about all the rest. **The aim was missed:**
+with every change below, `farm` makes 69,000 to 79,000 and `private` 140,000 ([the runs](../checks/speeds-with-caches.md)). Before the two largest, `farm` made 57,000 to 65,000 on another host.
 
 `scripts/profile` makes the figures. *Quiet* ones are from idle virtual machines of 32 cores with Linux 6.18, which differ among themselves by perhaps a third.
 *Busy* ones are from four cores of a machine with a load of 30 to 80 and Linux 7.3, where only counts repeat. To compare builds there, they ran side by side, and the figure is

@@ -99,3 +99,10 @@ The first `quota set` waits for the dead: it took 1 to 3.4 s among kills, and 4 
 | One quota on the whole volume | 96.4 | 109.8 | 118.0 | 111.3 | 116.5 | 111.3 |
 
 The aim was 5%. The medians agree, and so do the messages, 1.9 to 2.1 for an operation; the worst pair is 5.4% apart, and the best 20% the other way. A quota that is nearly full was not timed.
+
+## What was seen in this build
+
+Both have 64 nodes on 32 cores. [Every run](../checks/speeds-with-caches.md) is recorded.
+
+- **The cost,** on `04489c01`, with `--warm-up 3s -d 6s`: `farm` made 73.5 / 78.1 / 78.9 thousand operations a second under one quota, and 69.0 / 77.6 / 78.5 without, in turn. The aim was under 3%, and no cost shows.
+- **The race to 8 GiB** by writes, on `b1045b87`, once, with 40 nodes killed: 300 KiB short at the first refusal, and exact at the end. A walk found the same counts, and `fsck` was clean. `quota set` took 1.1 s.

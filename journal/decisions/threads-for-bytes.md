@@ -7,7 +7,7 @@ One thread made every copy and digest of a mount, and one iSCSI connection carri
 
 Unless a figure says otherwise, it is from an idle virtual machine with 32 cores and Linux 6.18. The load has one mount read frames of 32 MiB that another has written, write
 such frames, or read random tiles of 32 cached textures; every byte is checked. The disk is the stand-in, in memory. Runs of one setting differ by up to 30%.
-**The volume had 200 GiB, which [capped the writes](#the-pool-capped-the-writes).** They were not measured again on that machine after the fix.
+**The volume had 200 GiB, which [capped the writes](#the-pool-capped-the-writes).** [Later figures](#on-a-volume-of-the-default-size) are without that cap.
 
 ## The roofline
 
@@ -144,6 +144,24 @@ reads headers and a bitmap, commits, and writes home, all behind the bulk. On th
 | 200 GiB, before | 328 to 440 | 436 to 718 |
 | 200 TiB, before | 518 to 792 | 837 to 1,239 |
 | 200 GiB, now | 341 to 692 | 785 to 932 |
+
+## On a volume of the default size
+
+`b1045b87` on `allmend up --nodes 2`, which has 200 TiB. Single runs, on 32 cores of [a busy host](../checks/speeds-with-caches.md).
+
+| | `4eb8f01` | with 0.5 ms | Now | with 0.5 ms | MooseFS |
+|---|--:|--:|--:|--:|--:|
+| Reading again, 4 KiB, 1 and 8 threads, 1000/s | 5.5, 20 | 1.4, 8.2 | 33, 186 | 30, 199 | 777, 4,827 |
+| 64 KiB | 4.0, 11 | 1.2, 6.2 | 13, 82 | 18, 86 | 106, 661 |
+| Cold, 4 and 64 KiB, MiB/s | 21, 266 | 5, 78 | 91, 542 | 95, 518 | 463, 494 |
+| Cold, 1 MiB, 1 and 8 threads | 814, 1,278 | 535, 915 | 1,401, 4,277 | 2,025, 4,301 | 562, 2,166 |
+| Writing, 4 and 64 KiB | 93, 408 | 101, 333 | 74, 376 | 62, 320 | 52, 395 |
+| Writing, 1 MiB, 1 and 8 threads | 838, 881 | 651, 745 | 1,442, 1,651 | 1,009, 1,738 | 438, 2,582 |
+| Publishing 64 KiB, 1 and 8 threads, files/s | 843, 2,302 | 522, 2,175 | 841, 2,559 | 456, 2,480 | 560, 1,582 |
+| Eight mixed streams, MiB/s | 1,157 | 951 | 2,961 | 2,702 | 2,557 |
+| A lookup beside them, p99, ms | 31 | 8.1 | 10 | 10 | 4.4 |
+
+Latency no longer slows eight writers, but they still make only two thirds of MooseFS's rate. **Writes of 4 KiB are 20 to 40% slower than on `4eb8f01`.** MooseFS failed all 32 checks of freshness, and Allmend none.
 
 ## The lookup still waits
 
