@@ -15,6 +15,7 @@ On one machine of 32 cores with Linux 7.3, which other work kept overloaded. Non
 | | | One of `crowds` | The dead neighbours again. |
 | `ab3a145d` | Stopped at 333 | `torture`, with seed 1 | **A wrong answer:** [a new owner showed elsewhere first.](../bugs/a-change-showed-elsewhere-before-at-home.md) |
 | `b1045b87` | 1,817 | `writers_stop_at_the_limit_although_one_is_killed` | The test took a refused create for a failure. By the log's times the tree was over its limit, within the documented bound. It now requires that. |
+| `da55bdb5` | 1,817 | `the_replays_of_two_full_journals…` | Its set-up raced. It holds each victim's checkpoint, and the first filled its journal while it had an unreleased change of the root. A release needs room, so the second could not walk to its files. A survivor now takes the root beforehand. |
 
 `a_directory_is_followed_while_jobs_keep_renaming_between_other_directories` failed once in a run of its own, and **its cause was not found.** It then passed 48 times under load. It allows for no move that is confirmed late.
 

@@ -30,10 +30,14 @@ pub struct Churn {
 }
 
 impl Churn {
+    fn dir_of(life: &Life) -> String {
+        format!("churn-{}", life.id())
+    }
+
     pub fn start(life: &Life, files: usize) -> Self {
-        let (root, dir) = (Anchor::new(life.root()), format!("churn-{}", life.id()));
+        let (root, dir) = (Anchor::new(life.root()), Self::dir_of(life));
         let (path, confirmed_rounds) = (root.path(&dir), Arc::new(AtomicUsize::new(0)));
-        fs::create_dir(&path).unwrap();
+        fs::create_dir_all(&path).unwrap();
         (0..files).for_each(|file| put(&path.join(file.to_string()), b"").unwrap());
         let (rounds, name) = (confirmed_rounds.clone(), dir.clone());
         let call = Call::start(move || {
@@ -112,11 +116,15 @@ fn hold_the_replay_of(dead: usize) {
 
     let last_words = |victim: &Life| victim.worker.book.home().join("last words");
     victims.iter().for_each(|victim| put(&victim.path(last_words(victim)), victim.id().as_bytes()).unwrap());
+    // To give up a lock takes room in the journal. So a victim that had changed the root would keep it for as long as its
+    // checkpoint is held, and the other could not fill its own journal. A change of the root's time takes it from any owner.
+    victims.iter().for_each(|victim| fs::create_dir(survivors[0].path(Churn::dir_of(victim))).unwrap());
+    File::open(survivors[0].root()).unwrap().set_modified(std::time::SystemTime::now()).unwrap();
     let full = Trap::set(&victims, "journal.checkpoint.begin hold");
     let churns: Vec<_> = victims.iter().map(|victim| Churn::start(victim, 512)).collect();
     wait_until("the journals to fill", || full.catches() == dead);
     victims.iter().for_each(|victim| assert!(victim.counter("/journal/used_bytes") > 254 << 20));
-    // The victims made directories in the root. This takes it back from them.
+    // Each survivor has the root at hand when the victims die.
     survivors.iter().for_each(|life| _ = fs::read_dir(life.root()).unwrap().count());
 
     let replay = Trap::set(&survivors, "journal.replay.after_read hold");
