@@ -61,6 +61,26 @@ Such a queue drains slowly, though the same machine makes 58,000 flat out. Why w
 `cold --scale 0.2` is in [performance.md](../../docs/performance.md#figures). Its imports on all nodes at once took 240 ms, and 1,341 on MooseFS. The aim of twice MooseFS is missed in the first `du`, `rsync -a`, untar and `rm -r`.
 Reads and writes are in [threads-for-bytes](../decisions/threads-for-bytes.md#on-a-volume-of-the-default-size), and the race to a limit in [quotas](../decisions/quotas.md#what-was-seen-in-this-build).
 
+## `b1045b87` again, on a less busy host
+
+Its cores waited 275 s for the host's, in 4 minutes. `farm` made 58,258 flat out at first, and 69,243 near the end, with longest waits of 114 and 472 ms. `4eb8f01` did not run here either.
+
+| `farm` at 40,000 | Longest in the first 3 s, ms | Longest after the fault | for untouched files | p99 |
+|---|--:|--:|--:|--:|
+| Two killed, `--rejoin` | 4,111 | 1,930 | 1,574 | 332 |
+| Two stopped, `--rejoin` | 180 | 594 | 358 | 70 |
+| Two killed | 57 | 730 | 194 | 21 |
+| Two stopped | 468 | 3,433 | 248 | 41 |
+| No fault | 136 | 473 in all | | 34 |
+| A scrub, no fault | 110 | 257 in all | | 42 |
+| Two killed, `--rejoin` | 7,561 | 1,579 | 1,469 | 524 |
+| Two stopped, `--rejoin` | 2,951 | 447 | 287 | 54 |
+| Two killed, `--rejoin` | 68 | 915 | 784 | 32 |
+
+- `--rejoin` cuts the wait for a stopped node to about a sixth.
+- **After a kill it waited longer than a plain mount,** in all three runs. Two of them began with a queue. In the third the longest wait came two to three seconds after the kill, so the successors' return is suspected. That was not traced.
+- Three of the five runs with `--rejoin` began with a queue of seconds, and none of the four without it. It was never run at this rate on a quiet host.
+
 ## Not run
 
 `--oldest-kernel`, `--latency`, partitions, power cuts, `tiles`, a rack's death, and `cold` on `4eb8f01`.

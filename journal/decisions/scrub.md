@@ -35,3 +35,5 @@ Data has no checksums yet, so only a read error shows. Journals and ledgers are 
 
 On `b1045b87`, one of 64 nodes scrubbed beside `farm` at 40,000 a second: once for 8 s, and once for 18 s with `--rate 2G` while six others were killed. **Neither raised an alarm,** but they got through only 1,666 and 4,130 of 141,000 files.
 The host [was overloaded](../checks/speeds-with-caches.md) with or without a scrub, so the aim of under 1 ms more at p99 could not be judged.
+
+On a less busy host, one pair of runs had a p99 of 41.5 ms with a scrub and 33.8 without. That host's noise is of the same size. The scrub checked 12,383 files in 8 s, with no alarm.
