@@ -21,7 +21,7 @@ pub struct Protocols {
 impl Protocols {
     /// What this release speaks. A release that adds a message raises `newest`, and sends that message only
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
-    pub const SPOKEN: Self = Self { oldest: 4, newest: 10 };
+    pub const SPOKEN: Self = Self { oldest: 4, newest: 11 };
 
     /// The first version in which a directory's owner can be told not to make a change.
     pub const WITHDRAWALS: u16 = 5;
