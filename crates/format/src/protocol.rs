@@ -21,55 +21,13 @@ pub struct Protocols {
 impl Protocols {
     /// What this release speaks. A release that adds a message raises `newest`, and sends that message only
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
-    pub const SPOKEN: Self = Self { oldest: 4, newest: 11 };
-
-    /// The first version in which a directory's owner can be told not to make a change.
-    pub const WITHDRAWALS: u16 = 5;
-
-    /// The first version in which an owner makes sure that a change is still wanted.
-    pub const CONFIRMATIONS: u16 = 6;
-
-    /// The first version in which a node says whether it is running a program.
-    pub const PROGRAMS: u16 = 6;
-
-    /// The first version in which a node says whether it has a program open for writing.
-    pub const WRITERS: u16 = 7;
+    pub const SPOKEN: Self = Self { oldest: 8, newest: 11 };
 
     /// The first version in which a node hears that a file which it has open becomes a program.
     pub const NEW_PROGRAMS: u16 = 10;
 
-    /// The first version in which a node keeps a place in line for another's wait for an advisory lock.
-    pub const LINES: u16 = 5;
-
-    /// The first version in which a node can be asked to make room on a thin disk.
-    pub const RESERVES: u16 = 5;
-
-    /// The first version in which a node says that it finds a thin disk full.
-    pub const FULL_DISKS: u16 = 8;
-
-    /// The first version in which nodes tell each other of the directories that they move.
-    pub const MOVES: u16 = 5;
-
-    /// The first version in which a node registers the directories that its kernel has, and hears of a move beforehand.
-    pub const PRESENCE: u16 = 6;
-
-    /// The first version in which a node says how a file was when it freed it.
-    pub const FREED_FILES: u16 = 7;
-
     /// The first version in which a node that has a file mapped for writing reads it for the others.
     pub const MAPPERS: u16 = 9;
-
-    /// The first version in which a node hears that a file has shrunk.
-    pub const SHRINKING: u16 = 5;
-
-    /// The first version in which a node hears that a file has another owner.
-    pub const NEW_OWNERS: u16 = 6;
-
-    /// The first in which members are told that a recovery or a takeover cannot go on.
-    pub const BLOCKAGES: u16 = 5;
-
-    /// The first in which two peers make sure that they have the same disk, and not a copy of it.
-    pub const SAME_DISK: u16 = 8;
 
     /// The first in which a node keeps another's advisory locks and pins for that one's successor.
     pub const TRUSTS: u16 = 10;

@@ -15,7 +15,7 @@ use std::rc::Rc;
 
 use allmend_cluster::{Standing, View};
 use allmend_env::{failpoint, spawn};
-use allmend_format::{Feature, FileId, NodeId, Protocols};
+use allmend_format::{Feature, FileId, NodeId};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -32,14 +32,14 @@ impl Fs {
         if change.uid.or(change.gid).is_none() || file.id.is_directory() {
             return Ok(Vec::new());
         }
-        self.openers_from(file, Protocols::NEW_OWNERS).await
+        self.other_openers(file).await
     }
 
     /// The caller must hold no lock, since those nodes will need the file's.
     pub(crate) async fn tell_of_new_owner(&self, nodes: Vec<NodeId>, file: FileId) {
         let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
         let tell = spawn(async move {
-            let tell = |node| fs.ask_since::<()>(Protocols::NEW_OWNERS, node, peers::CHOWN_NOTICE, &file);
+            let tell = |node| fs.ask::<()>(node, peers::CHOWN_NOTICE, &file);
             join_all(nodes.into_iter().map(tell)).await;
         });
         _ = self.await_telling(file, tell.map(|_| Ok(()))).await;
@@ -54,8 +54,7 @@ impl Fs {
             return self.spread_new_users([file]);
         }
         for node in self.cluster.view().members.iter().map(|member| member.node) {
-            let listens = self.cluster.protocol_with(node).is_none_or(|it| it >= Protocols::NEW_OWNERS);
-            if listens && node != self.cluster.me() && !openers.contains(&node) {
+            if node != self.cluster.me() && !openers.contains(&node) {
                 drop(self.cluster.call(node, peers::CHOWN_NOTICE, peers::encode(&file)));
             }
         }
@@ -79,7 +78,7 @@ impl Fs {
                     _ = views.wait_for(has_no_lease) => false,
                 }
             };
-            fs.tell_those_present(dir, Protocols::NEW_OWNERS, tell).await
+            fs.tell_those_present(dir, tell).await
         });
         _ = self.await_telling(dir, telling.map(|_| Ok(()))).await;
     }

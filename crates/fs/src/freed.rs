@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use allmend_env::timeout;
 use allmend_format::inode::Inode;
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_format::{FileId, NodeId};
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -96,7 +96,7 @@ impl Fs {
         file: FileId,
     ) -> Option<Bytes> {
         let others = nodes.into_iter().filter(|node| *node != self.cluster.me());
-        let ask = |node| self.ask_since(Protocols::FREED_FILES, node, peers::FREED, &file);
+        let ask = |node| self.ask(node, peers::FREED, &file);
         let mut answers = FuturesUnordered::from_iter(others.map(ask));
         while let Some(answer) = answers.next().await {
             if let Some(Some(fields)) = answer {

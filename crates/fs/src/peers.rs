@@ -85,9 +85,6 @@ pub const NEW_PROGRAM: Channel = Channel(160);
 /// Which of your advisory locks is in the way of this one?
 pub const OBSTACLE: Channel = Channel(30);
 
-/// Answer once none is. Only for a node that has no lines.
-pub const OBSTACLE_GONE: Channel = Channel(31);
-
 /// Answer once none is and it is this waiter's turn. It has waited so long.
 pub const JOIN_LINE: Channel = Channel(46);
 

@@ -88,7 +88,6 @@ pub(super) async fn call(
     stream.write_all(&ours).await?;
     let (theirs, found) = read_greeting(stream).await?;
     let version = me.agree(found)?;
-    let keys = keys.filter(|_| version >= Protocols::SAME_DISK);
     let expected = proof(volume, b"answerer", &ours, &theirs);
     check_proof(stream, expected.chain_update(key_bytes(keys.map(|keys| keys.answerer)))).await?;
     if found.node != peer {
@@ -120,7 +119,7 @@ pub(super) async fn answer(
         let _ = stream.write_all(&ours).await;
     }
     let version = version?;
-    let has_keys = version >= Protocols::SAME_DISK && peer.node != VISITOR;
+    let has_keys = peer.node != VISITOR;
     let our_proof =
         proof(volume, b"answerer", &theirs, &ours).chain_update(key_bytes(has_keys.then_some(key)));
     stream.write_all(&[&ours[..], &our_proof.finalize().into_bytes()].concat()).await?;

@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep};
-use allmend_format::{NodeId, Protocols};
+use allmend_format::NodeId;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -53,8 +53,7 @@ pub(crate) fn listen_for_blockages(node: &Rc<Node>) {
 pub(crate) fn report(node: &Node, blockage: Blockage) {
     let notice = Bytes::from(postcard::to_stdvec(&blockage).expect("it is plain data"));
     for (member, state) in node.me.views.roster().members() {
-        let understands = node.peers.protocol_with(member).is_none_or(|it| it >= Protocols::BLOCKAGES);
-        if state.is_trusted() && understands {
+        if state.is_trusted() {
             node.peers.send(member, BLOCKED, notice.clone());
         }
     }

@@ -6,13 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, spawn, timeout};
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_format::{FileId, NodeId};
 use tokio::sync::oneshot;
 
 use super::Obstacle;
 use super::line::{Line, Place};
 use super::table::{Claim, Origin, Ticket};
-use crate::peers::{JOIN_LINE, LEAVE_LINE, OBSTACLE_GONE};
+use crate::peers::{JOIN_LINE, LEAVE_LINE};
 use crate::{Fs, Handle, Result};
 
 /// How long a node waits for a lock to clear on behalf of another node. That node may have died, so this one
@@ -34,7 +34,8 @@ impl Fs {
         while let Some(node) = obstacle {
             let _place = match node {
                 Some(node) => {
-                    (None, self.unless_unrecoverable(node, self.wait_there(node, file, claim, since)).await?)
+                    let place = self.wait_there(node, file, claim, since);
+                    (None, Some(self.unless_unrecoverable(node, place).await?))
                 }
                 None => (Some(self.wait_here(file, claim, Origin::Here, since).await), None),
             };
@@ -72,20 +73,16 @@ impl Fs {
         file: FileId,
         claim: &Claim,
         since: Instant,
-    ) -> Option<oneshot::Sender<()>> {
+    ) -> oneshot::Sender<()> {
         let claim = &self.toward_other_nodes(file, claim);
-        if self.cluster.protocol_with(node).is_some_and(|version| version < Protocols::LINES) {
-            self.ask::<()>(node, OBSTACLE_GONE, &(file, claim)).await;
-            return None;
-        }
         let (fs, ticket) = (self.strong(), self.advisory.next_ticket());
         let ((place, left), question) = (oneshot::channel(), (file, claim, since.elapsed(), ticket));
         spawn(async move {
             _ = left.await;
-            fs.ask_since::<()>(Protocols::LINES, node, LEAVE_LINE, &ticket).await;
+            fs.ask::<()>(node, LEAVE_LINE, &ticket).await;
         });
-        self.ask_since::<()>(Protocols::LINES, node, JOIN_LINE, &question).await;
-        Some(place)
+        self.ask::<()>(node, JOIN_LINE, &question).await;
+        place
     }
 
     /// Keeps places in this node's lines for waiters on other nodes.
@@ -108,9 +105,6 @@ impl Fs {
         });
         self.serve(LEAVE_LINE, async |fs, node, ticket: Ticket| {
             fs.advisory.guests.borrow_mut().remove(&(node, ticket));
-        });
-        self.serve(OBSTACLE_GONE, async |fs, _, (file, claim): (FileId, Claim)| {
-            _ = timeout(WATCH_MAX, fs.wait_here(file, &claim, Origin::Elsewhere, now())).await;
         });
     }
 }

@@ -58,7 +58,7 @@ impl Fs {
         // A silent node keeps the lock here for seconds, and with it the buffer. A loss is told to the file's writers.
         _ = Box::pin(self.write_back(file)).await;
         let nodes = self.locks.pinners(file.guard()).await?;
-        let runs = |node| self.ask_since::<bool>(Protocols::PROGRAMS, node, peers::RUNS, &file.id);
+        let runs = |node| self.ask::<bool>(node, peers::RUNS, &file.id);
         let answers = join_all(nodes.into_iter().map(runs));
         tokio::select! {
             biased;
@@ -78,7 +78,7 @@ impl Fs {
         }
         let nodes = self.locks.holders(Lock::Presence(file.id.block()).key()).await?;
         let writes = async |node| {
-            let answer = self.ask_since(Protocols::WRITERS, node, peers::WRITES, &file.id);
+            let answer = self.ask(node, peers::WRITES, &file.id);
             matches!(self.unless_unrecoverable(node, answer).await, Ok(Some(true)))
         };
         let answers = tokio::select! {
@@ -96,7 +96,7 @@ impl Fs {
             return Ok(());
         }
         file.lacks_writers.set(false);
-        let nodes = self.openers_from(file, Protocols::NEW_PROGRAMS).await?;
+        let nodes = self.other_openers(file).await?;
         let tell = |node| {
             let answer = self.ask_since::<()>(Protocols::NEW_PROGRAMS, node, peers::NEW_PROGRAM, &file.id);
             self.unless_unrecoverable(node, answer)

@@ -16,7 +16,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{failpoint, reached, spawn, timeout};
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_format::{FileId, NodeId};
 use futures::FutureExt;
 use futures::future::join_all;
 
@@ -152,14 +152,12 @@ impl Fs {
         if size >= file.size() {
             return Ok(Vec::new());
         }
-        self.openers_from(file, Protocols::SHRINKING).await
+        self.other_openers(file).await
     }
 
-    /// The other nodes that may have `file` open, and that speak this version of the protocol.
-    pub(crate) async fn openers_from(&self, file: &Exclusive, version: u16) -> Result<Vec<NodeId>> {
-        let mut nodes = self.openers(file).await?.nodes.borrow().clone();
-        nodes.retain(|node| self.cluster.protocol_with(*node).is_none_or(|it| it >= version));
-        Ok(nodes)
+    /// The other nodes that may have `file` open.
+    pub(crate) async fn other_openers(&self, file: &Exclusive) -> Result<Vec<NodeId>> {
+        Ok(self.openers(file).await?.nodes.borrow().clone())
     }
 
     /// The caller must hold no lock, since those nodes will need the file's.
@@ -167,7 +165,7 @@ impl Fs {
         let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
         let tell = spawn(async move {
             let news = (file, size);
-            let tell = |node| fs.ask_since::<()>(Protocols::SHRINKING, node, peers::SHRUNK, &news);
+            let tell = |node| fs.ask::<()>(node, peers::SHRUNK, &news);
             join_all(nodes.into_iter().map(tell)).await;
         });
         // The lock cannot go before mapped pages are written, which the kernel does only once the truncate has returned.

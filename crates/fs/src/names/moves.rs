@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use allmend_cluster::{Channel, Standing, View};
 use allmend_env::{failpoint, reached, sleep, spawn, timeout};
-use allmend_format::{Feature, FileId, NodeId, Protocols};
+use allmend_format::{Feature, FileId, NodeId};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
@@ -65,7 +65,7 @@ impl Fs {
     /// Tells the other nodes that this one is about to move `dir`.
     pub async fn intend_move(&self, dir: FileId) {
         if !self.locks.is_unheard_of(Lock::File(dir).key()) {
-            self.tell_all(dir, (peers::MOVING, Protocols::PRESENCE), peers::encode(&dir)).await;
+            self.tell_all(dir, peers::MOVING, peers::encode(&dir)).await;
         }
     }
 
@@ -73,28 +73,16 @@ impl Fs {
     /// False if one that is present there was silent or slow.
     pub async fn announce_move(&self, place: &Place) -> bool {
         failpoint("fs.move.before_announcing").await;
-        self.tell_all(place.dir, (peers::MOVED, Protocols::MOVES), peers::encode(place)).await
+        self.tell_all(place.dir, peers::MOVED, peers::encode(place)).await
     }
 
-    /// Sends `news`, which needs that `version`, and says whether those present in `dir` have taken it in.
-    async fn tell_all(&self, dir: FileId, (channel, version): (Channel, u16), news: Bytes) -> bool {
-        self.tell_those_present(dir, version, async |node| self.tell(node, channel, &news).await).await
+    /// Sends `news`, and says whether those present in `dir` have taken it in.
+    async fn tell_all(&self, dir: FileId, channel: Channel, news: Bytes) -> bool {
+        self.tell_those_present(dir, async |node| self.tell(node, channel, &news).await).await
     }
 
     /// Does `tell` for each node that is present in `dir`, and says whether all agreed.
-    pub(crate) async fn tell_those_present(
-        &self,
-        dir: FileId,
-        version: u16,
-        tell: impl AsyncFn(NodeId) -> bool,
-    ) -> bool {
-        let tell = async |node| {
-            tokio::select! {
-                biased;
-                has_heard = tell(node) => has_heard,
-                () = self.proves_older(node, version) => true,
-            }
-        };
+    pub(crate) async fn tell_those_present(&self, dir: FileId, tell: impl AsyncFn(NodeId) -> bool) -> bool {
         // Every kernel has the root.
         if self.cluster.has_feature(Feature::Racks) && dir != self.root() {
             if self.locks.is_unheard_of(Lock::File(dir).key()) {
@@ -105,16 +93,15 @@ impl Fs {
                 let is_other =
                     |it: &NodeId| *it != self.cluster.me() && self.cluster.view().standing(*it).is_some();
                 present.extend(dir.creator().filter(|it| is_other(it) && !present.contains(it)));
-                return !join_all(present.into_iter().map(tell)).await.contains(&false);
+                return !join_all(present.iter().map(|node| tell(*node))).await.contains(&false);
             }
         }
-        self.tell_everybody(dir, version, tell).await
+        self.tell_everybody(dir, tell).await
     }
 
-    /// Starts to `tell` every node that speaks this `version`, and waits for those present in `dir`.
-    async fn tell_everybody(&self, dir: FileId, version: u16, tell: impl AsyncFn(NodeId) -> bool) -> bool {
+    /// Starts to `tell` every node, and waits for those present in `dir`.
+    async fn tell_everybody(&self, dir: FileId, tell: impl AsyncFn(NodeId) -> bool) -> bool {
         let (view, is_unheard_of) = (self.cluster.view(), self.locks.is_unheard_of(Lock::File(dir).key()));
-        let speaks = |node, version| self.cluster.protocol_with(node).is_none_or(|it| it >= version);
         let listed = async {
             sleep(PROMPT).await;
             self.locks.holders(Lock::Presence(dir.block()).key()).await.ok()
@@ -123,7 +110,6 @@ impl Fs {
         let is_present = async |node| {
             !is_unheard_of
                 && (dir.creator() == Some(node)
-                    || !speaks(node, Protocols::PRESENCE)
                     || listed.clone().await.is_none_or(|holders| holders.contains(&node)))
         };
         let tell = async |node| {
@@ -134,7 +120,7 @@ impl Fs {
             }
         };
         let others = view.members.iter().map(|member| member.node);
-        let others = others.filter(|node| *node != self.cluster.me() && speaks(*node, version));
+        let others = others.filter(|node| *node != self.cluster.me());
         !join_all(others.map(tell)).await.contains(&false)
     }
 

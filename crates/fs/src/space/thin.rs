@@ -14,7 +14,7 @@ use std::time::Duration;
 use allmend_cluster::Channel;
 use allmend_device::Error as DiskError;
 use allmend_env::{self as env, Instant};
-use allmend_format::{BLOCK_BYTES, Extent, NodeId, Protocols};
+use allmend_format::{BLOCK_BYTES, Extent};
 use bytes::Bytes;
 use tokio::sync::Notify;
 
@@ -61,7 +61,7 @@ impl Allocator {
         loop {
             self.journal.disk_full().await;
             if !self.pool.full_elsewhere.was_heard_within(TELL_EVERY) {
-                self.send_to_others(FULL, Protocols::FULL_DISKS);
+                self.send_to_others(FULL);
             }
             env::sleep(TELL_EVERY).await;
         }
@@ -73,12 +73,9 @@ impl Allocator {
         self.pool.stirred.notify_one();
     }
 
-    /// Sends an empty message to each node that speaks `version`.
-    fn send_to_others(&self, channel: Channel, version: u16) {
-        let understands = |node: &NodeId| {
-            *node != self.cluster.me() && self.cluster.protocol_with(*node).is_none_or(|it| it >= version)
-        };
-        for node in self.members().into_iter().filter(understands) {
+    /// Sends an empty message to every other node.
+    fn send_to_others(&self, channel: Channel) {
+        for node in self.members().into_iter().filter(|node| *node != self.cluster.me()) {
             self.cluster.send(node, channel, Bytes::new());
         }
     }
@@ -99,7 +96,7 @@ impl Allocator {
     /// Has every node unmap a part of its reserve.
     pub(crate) fn ask_for_room_on_disk(&self) {
         self.journal.share_reserve();
-        self.send_to_others(ROOM, Protocols::RESERVES);
+        self.send_to_others(ROOM);
     }
 
     /// Has the journal keep a reserve and share it, and asks for the others' when it is used up. Runs for as long as the

@@ -304,7 +304,7 @@ fn a_node_that_is_alone_keeps_its_locks_and_files_unless_another_has_come_betwee
 fn among_older_nodes_a_lock_refuses_the_upgrade_and_one_that_is_revoked_ends_with_its_handle() {
     on_volume(256 * MIB, async |rig| {
         let mut older = Config::default();
-        older.cluster.protocols = Protocols { oldest: 4, newest: 8 };
+        older.cluster.protocols = Protocols { oldest: 8, newest: 8 };
         let (node, older) = (rig.mount().await, rig.mount_with(older).await);
         let file = make(&node, "queue", 0).await;
         let handle = lock(&node, file).await;

@@ -10,7 +10,7 @@ use allmend_fs::{Config, Fs, SetAttr, VolumeError};
 use allmend_fsck::Target;
 use futures::FutureExt;
 
-use crate::rig::{MIB, Rig, connect, mkdir, on_volume, on_volume_with_slots, put};
+use crate::rig::{MIB, Rig, connect, on_volume, on_volume_with_slots, put};
 
 const UNKNOWN: u64 = 1 << 63;
 
@@ -68,25 +68,28 @@ fn a_volume_with_an_unknown_compatible_feature_is_used_and_keeps_the_flag() {
 #[test]
 fn a_call_does_not_wait_for_an_older_node_whose_version_was_not_yet_known() {
     const NODES: u16 = 32;
-    const CHOWN_NOTICE: Channel = Channel(62);
+    const NEW_PROGRAM: Channel = Channel(160);
     on_volume_with_slots(1, NODES, 4 << 30, async |rig| {
-        let (mut older, mut dir) = (Vec::new(), None);
+        let (mut older, mut file) = (Vec::new(), None);
         for _ in 1..NODES {
             let mut config = Config::default();
-            config.cluster.protocols.newest = Protocols::NEW_OWNERS - 1;
+            config.cluster.protocols.newest = Protocols::NEW_PROGRAMS - 1;
             let node = rig.mount_with(config).await;
             // That release keeps a call on a channel that it does not know.
-            node.run(async |fs| fs.cluster().serve(CHOWN_NOTICE, |_, _| pending().boxed_local())).await;
-            if dir.is_none() {
-                dir = Some(node.run(async |fs| mkdir(fs, fs.root(), "shots").await).await);
+            node.run(async |fs| fs.cluster().serve(NEW_PROGRAM, |_, _| pending().boxed_local())).await;
+            if file.is_none() {
+                file = Some(node.run(async |fs| put(fs, fs.root(), "tool", b"x").await.unwrap()).await);
             }
+            node.run(async move |fs| std::mem::forget(fs.open(file.unwrap()).await.unwrap())).await;
             older.push(node);
         }
-        let give_away = async move |fs: &Fs| {
+        let make_executable = async move |fs: &Fs| {
             let view = fs.cluster().view();
             assert!(view.members.iter().any(|member| fs.cluster().protocol_with(member.node).is_none()));
-            fs.setattr(dir.unwrap(), SetAttr { uid: Some(7000), ..SetAttr::default() }).await.unwrap();
+            fs.setattr(file.unwrap(), SetAttr { permissions: Some(0o755), ..SetAttr::default() })
+                .await
+                .unwrap();
         };
-        timeout(Duration::from_secs(1), rig.mount().await.run(give_away)).await.expect("the call ends");
+        timeout(Duration::from_secs(1), rig.mount().await.run(make_executable)).await.expect("the call ends");
     });
 }

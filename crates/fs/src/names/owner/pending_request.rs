@@ -26,7 +26,7 @@ use std::time::Duration;
 
 use allmend_cluster::Channel;
 use allmend_env::{Instant, now, reached, sleep_until, timeout};
-use allmend_format::{FileId, NodeId, Protocols, Slot};
+use allmend_format::{FileId, NodeId, Slot};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
@@ -149,16 +149,12 @@ impl Fs {
         Ok(answer)
     }
 
-    /// Returns once `owner` has decided on `pending_request`, or can only drop it. An older release has to say so.
+    /// Returns once `owner` has decided on `pending_request`, or can only drop it.
     async fn withdraw(&self, owner: NodeId, pending_request: PendingRequest, term_end: Instant) {
-        let version = self.cluster.protocol_with(owner);
-        if version.is_some_and(|version| version < Protocols::WITHDRAWALS) {
-            return pending().await;
-        }
         tokio::select! {
             biased;
             _ = self.ask::<()>(owner, peers::WITHDRAW, &pending_request) => {}
-            () = sleep_until(term_end), if version >= Some(Protocols::CONFIRMATIONS) => {}
+            () = sleep_until(term_end) => {}
         }
     }
 
@@ -207,8 +203,7 @@ impl Fs {
         if !self.cluster.is_connected_to(asker) {
             return false;
         }
-        let is_older = self.cluster.protocol_with(asker).is_some_and(|it| it < Protocols::CONFIRMATIONS);
-        if reading.is_recent() || is_older {
+        if reading.is_recent() {
             return true;
         }
         reached("an owner asked for a confirmation");

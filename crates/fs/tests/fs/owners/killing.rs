@@ -7,8 +7,7 @@ use std::time::Duration;
 
 use allmend_env::sim::{self, Fault};
 use allmend_env::{Instant, now, sleep, timeout};
-use allmend_format::Protocols;
-use allmend_fs::{Config, Error, FileId, Fs, Interrupt, KernelCache, Recall, Rename, Result, WriteAt};
+use allmend_fs::{Error, FileId, Fs, Interrupt, KernelCache, Recall, Rename, Result, WriteAt};
 use futures::future::LocalBoxFuture;
 
 use super::{BEFORE, owned_directory, state};
@@ -90,29 +89,6 @@ async fn kill_in_silence(
     };
     let ((_, kept), ()) = tokio::join!(kill(asker, dir, kind, is_sent.clone()), silence);
     kept
-}
-
-/// [`owned_directory`], with an owner whose `newest` version of the protocol is this.
-async fn owned_by_release(rig: &Rig, newest: u16) -> (Node, Node, FileId) {
-    let mut config = Config::default();
-    config.cluster.protocols.newest = newest;
-    let (owner, asker) = (rig.mount_with(config).await, rig.mount().await);
-    let dir = asker.run(async |fs| mkdir(fs, fs.root(), "hot").await).await;
-    asker.run(async move |fs| put(fs, dir, "a", b"a").await.unwrap()).await;
-    owner.run(async move |fs| put(fs, dir, "b", b"b").await.unwrap()).await;
-    (owner, asker, dir)
-}
-
-#[test]
-fn a_caller_is_kept_while_its_change_lies_with_a_paused_owner_that_asks_for_no_confirmation() {
-    for kind in 0..5 {
-        on_volume(256 * MIB, async |rig| {
-            let (owner, asker, dir) = owned_by_release(rig, Protocols::CONFIRMATIONS - 1).await;
-            let (pause, resume) = (|| owner.host.pause(), || owner.host.resume());
-            let kept = kill_in_silence(&asker, dir, kind, DELAY, pause, resume).await;
-            assert!(kept > DELAY * 9 / 10, "{kind}: {kept:?}");
-        });
-    }
 }
 
 #[test]
@@ -240,11 +216,9 @@ async fn entries(fs: &Fs, dir: FileId) -> Vec<(Vec<u8>, FileId)> {
 /// The request and its withdrawal are both sent again, over a new connection.
 #[test]
 fn a_change_that_is_held_up_in_the_network_is_withdrawn_when_it_arrives() {
-    for (kind, newest) in
-        (0..5).flat_map(|kind| [(kind, Protocols::WITHDRAWALS), (kind, Protocols::SPOKEN.newest)])
-    {
+    for kind in 0..5 {
         on_volume(256 * MIB, async |rig| {
-            let (owner, asker, dir) = owned_by_release(rig, newest).await;
+            let (owner, asker, dir) = owned_directory(rig).await;
             let (cut, mend) = (
                 || sim::cut(asker.host, owner.host),
                 || {
@@ -253,8 +227,7 @@ fn a_change_that_is_held_up_in_the_network_is_withdrawn_when_it_arrives() {
                     Trap::set("fs.commit.before", Fault::Delay(DELAY / 10));
                 },
             );
-            let kept = kill_in_silence(&asker, dir, kind, DELAY / 5, cut, mend).await;
-            assert!(kept > DELAY / 6 || newest >= Protocols::CONFIRMATIONS, "{kind}: {kept:?}");
+            kill_in_silence(&asker, dir, kind, DELAY / 5, cut, mend).await;
             assert_eq!(state(&owner, dir).await, BEFORE, "{kind}");
         });
     }
@@ -390,15 +363,6 @@ fn an_update_that_has_lain_with_a_paused_owner_is_not_made_for_an_asker_that_has
             assert_eq!(state(&owner, dir).await, BEFORE, "{kind}");
         });
     }
-}
-
-#[test]
-fn a_caller_waits_for_the_answer_of_an_owner_that_knows_no_withdrawals() {
-    on_volume(256 * MIB, async |rig| {
-        let (owner, asker, dir) = owned_by_release(rig, Protocols::WITHDRAWALS - 1).await;
-        let (outcome, kept) = kill(&asker, dir, 1, hold_up_commit(&owner)).await;
-        assert!(outcome.is_ok() && kept > DELAY * 9 / 10, "{outcome:?} after {kept:?}");
-    });
 }
 
 #[test]
