@@ -400,3 +400,17 @@ os.copy_file_range(*ends, 3); pause('copied'); attempt('close', lambda: os.close
     job.expect(&["close: EIO"]);
     rig.finish();
 }
+
+/// The read gate must open the file of each read that it has held up, though the successor has disowned this one.
+#[test]
+fn a_barred_jobs_read_that_has_waited_at_the_gate_says_eio() {
+    let rig = Rig::new(&[]);
+    rig.put("cache", "old");
+    let job = rig.job(
+        "fd = os.open('cache', os.O_RDWR); pages = mmap.mmap(fd, 0); pages[0]; pause(); say('at call')
+attempt('read', lambda: os.pread(fd, 9, 0))",
+    );
+    rig.replace_node(Fault::Kill, || job.go_until_asleep_in(&["fanotify"]));
+    job.expect(&["read: EIO"]);
+    rig.finish();
+}

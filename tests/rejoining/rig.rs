@@ -187,6 +187,16 @@ impl Job {
         fs::write(self.go.with_extension(name), "").unwrap();
     }
 
+    /// Lets it go on until it has said `at call`, and sleeps in a function of the kernel with one of these `names`.
+    pub fn go_until_asleep_in(&self, names: &[&str]) {
+        self.go("half");
+        self.wait_for_log("at call");
+        wait_until("its call", || {
+            let function = fs::read_to_string(format!("/proc/{}/wchan", self.pid())).unwrap();
+            names.iter().any(|name| function.contains(name))
+        });
+    }
+
     /// Lets it run to its end, and checks what it has said besides its pauses.
     #[track_caller]
     pub fn expect(&self, lines: &[&str]) {

@@ -3,7 +3,7 @@
 use std::fs;
 
 use super::rig::{FAULTS, Fault, NO_COMMITS, Rig};
-use crate::common::wait_until;
+use crate::common::{Signal, wait_until};
 
 fn jobs_go_on(fault: Fault, options: &[&'static str]) {
     let rig = Rig::new(options);
@@ -145,6 +145,44 @@ fn a_successor_that_dies_half_way_leaves_the_next_all_it_needs() {
     rig.replace_node(Fault::Kill, || rig.put("asset", "new"));
     innocent.expect(&["b'new'"]);
     locker.expect(&["put: EIO"]);
+    rig.finish();
+}
+
+/// Its thread sleeps until that call is answered, so the process cannot finish its exit before the next one has begun.
+#[test]
+fn so_does_one_that_ends_in_a_call_on_its_own_mount() {
+    let rig = Rig::new(&[]);
+    let mount = rig.node(0);
+    for (round, ending) in [Signal::KILL, Signal::CONT].into_iter().enumerate() {
+        rig.put("asset", "longer");
+        let job = rig.job("fd = os.open('asset', os.O_RDONLY); pause(); say(os.pread(fd, 9, 0))");
+        rig.end_node(Fault::Kill, || {
+            rig.shell("printf new > 1/asset");
+            mount.set_later_failpoints("fuse.own_stat.arrived stop\nfuse.own_stat.begin hold");
+        });
+        wait_until("its call", || mount.log().matches("failpoint fuse.own_stat.arrived").count() > round);
+        wait_until("its fence", || rig.fences() >= 2 * (round + 1));
+        mount.set_later_failpoints("");
+        mount.signal_node(ending);
+        job.expect(&["b'new'"]);
+    }
+    rig.finish();
+}
+
+#[test]
+fn a_call_that_has_waited_for_the_successor_is_followed_by_the_new_working_directory() {
+    let rig = Rig::new(&[]);
+    rig.shell("cd 1; mkdir -p shot/a/frames other; printf old > asset");
+    let job = rig.job(
+        "fd = os.open('asset', os.O_RDONLY); os.chdir('shot/a/frames'); pause(); say('at call')
+os.fsync(fd); say(os.getcwd().removeprefix(ROOT))",
+    );
+    rig.replace_node(Fault::Kill, || {
+        rig.shell("mv 1/shot/a 1/other/b");
+        rig.node(0).set_later_failpoints("fuse.follow.begin sleep:20");
+        job.go_until_asleep_in(&["request_wait"]);
+    });
+    job.expect(&["other/b/frames"]);
     rig.finish();
 }
 

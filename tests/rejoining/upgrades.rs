@@ -83,6 +83,60 @@ fn a_lock_stays_with_its_job_while_others_wait_for_it() {
     rig.finish();
 }
 
+const LOCKER: &str = "put('lock'); fcntl.flock(os.open('lock', os.O_RDONLY), fcntl.LOCK_EX)";
+
+/// Has the supervisor of node 0 start an upgrade, in which the old node has these `failpoints`.
+fn begin_reload(rig: &Rig, failpoints: &str) {
+    rig.set_failpoints(failpoints);
+    rig.node(0).set_later_failpoints("");
+    rig.node(0).signal(Signal::HUP);
+}
+
+/// To give the kernel the smaller size would take the page of that fault, which only the successor will fill.
+#[test]
+fn a_page_fault_that_waits_for_the_successor_holds_up_no_save_on_another_node() {
+    let rig = Rig::new(&[]);
+    rig.put("scene", "longer");
+    let job = rig.job(&format!(
+        "{LOCKER}; pages = mmap.mmap(os.open('scene', os.O_RDONLY), 0, prot=mmap.PROT_READ); pause()
+say('at call'); say(pages[:]); say(put('done'))"
+    ));
+    begin_reload(&rig, "fuse.handover.bequeathed hold");
+    rig.node(0).wait_for_failpoint("fuse.handover.bequeathed");
+    job.go_until_asleep_in(&["request_wait", "folio", "page"]);
+    rig.shell("cd 1; truncate -s 2 scene; printf cals >> scene");
+    rig.set_failpoints("");
+    job.expect(&["b'locals'", "done"]);
+    rig.finish();
+}
+
+#[test]
+fn jobs_go_on_while_the_trustees_are_slow_and_the_upgrade_is_made_all_the_same() {
+    let rig = Rig::new(&[]);
+    let job = rig.job(&format!("{LOCKER}; pause(); put('during'); pause('end'); say(put('after'))"));
+    let set_trustees = |failpoints| [1, 2].map(|node| rig.node(node).set_failpoints(failpoints));
+    set_trustees("fs.trust.after_pins hold");
+    begin_reload(&rig, "");
+    rig.node(1).wait_for_failpoint("fs.trust.after_pins");
+    job.go("half");
+    job.wait_for_log("at end");
+    set_trustees("");
+    wait_until("the upgrade", || mounts(&rig.node(0)) == 2);
+    job.go("end");
+    job.expect(&["done"]);
+    rig.finish();
+}
+
+#[test]
+fn a_node_that_has_handed_over_and_cannot_leave_ends_while_its_locks_are_still_kept() {
+    let rig = Rig::new(&[]);
+    let job = rig.job(&format!("{LOCKER}; pause(); say(put('after'))"));
+    begin_reload(&rig, "fs.unmount.before_leave hold");
+    wait_until("the upgrade", || mounts(&rig.node(0)) == 2);
+    job.expect(&["done"]);
+    rig.finish();
+}
+
 #[test]
 fn a_reload_runs_the_program_that_is_installed_and_keeps_the_old_one_if_that_fails() {
     let rig = Rig::new(&[]);

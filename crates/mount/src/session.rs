@@ -35,6 +35,9 @@ use crate::watchdog::gate::Gate;
 /// How long a leave waits for pages to be dropped after `umount -f`. That looks at other file systems too, which may hang.
 const DROPPING_MAX: Duration = Duration::from_secs(30);
 
+/// How long a node that is to be succeeded waits for the last call of its gate. It then ends as in a crash.
+const SHUTTING_MAX: Duration = Duration::from_secs(2);
+
 const READAHEAD_BYTES: usize = 4 << 20;
 
 /// A mounted file system.
@@ -254,10 +257,13 @@ impl Session {
             left = leave => left.unwrap_or_else(|error| Ending::Stopped(error.to_string())),
         };
         saver.abort();
+        if let Some(gate) = watchdog.as_ref().and_then(|it| it.gate.as_ref())
+            && matches!(ending, Ending::Succeeded(..))
+        {
+            // A read that is being taken as this process ends would get `EPERM`.
+            has_handed_over &= timeout(SHUTTING_MAX, gate.shut_for_good()).await.is_ok();
+        }
         if has_handed_over {
-            if let Some(gate) = watchdog.as_ref().and_then(|it| it.gate.as_ref()) {
-                gate.shut_for_good().await;
-            }
             adapter.leave_to_successor().await;
         }
         requests.abort();

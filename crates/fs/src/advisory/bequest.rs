@@ -7,6 +7,7 @@
 //! A node that is alone needs no trustee. Its successor keeps the locks if nobody else has joined in between.
 
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use allmend_cluster::Standing;
 use allmend_env::{failpoint, random, reached, sleep, timeout};
@@ -41,14 +42,22 @@ impl Fs {
     /// caller names each handle by a number of its own. No lock may be taken or ended from now on, and an unmount must
     /// follow, or else [`Fs::revoke`]. If it fails, nothing has changed. It must be polled to its end.
     pub async fn bequeath(&self, handles: impl IntoIterator<Item = (u64, &Handle)>) -> Result<Bequest> {
+        self.bequeath_within(PUTTING_OFF_MAX, handles).await?.ok_or(Error::NoTrustee)
+    }
+
+    /// The same, but `None` if it takes longer than `patience`. Nothing has changed then, and it may be tried again.
+    pub async fn bequeath_within(
+        &self,
+        patience: Duration,
+        handles: impl IntoIterator<Item = (u64, &Handle)>,
+    ) -> Result<Option<Bequest>> {
         let mut bequest = Bequest { estate: self.estate(handles)?, trustees: Vec::new(), admissions: None };
-        let placed = timeout(PUTTING_OFF_MAX, self.unless_stopped(self.place(&mut bequest))).await;
-        if let Err(error) = placed.unwrap_or(Err(Error::NoTrustee)) {
-            self.revoke(&bequest).await;
-            return Err(error);
+        let placed = timeout(patience, self.unless_stopped(self.place(&mut bequest))).await.ok().transpose();
+        match placed {
+            Ok(Some(())) => self.orphans.spared.is_in_transit.set(true),
+            _ => self.revoke(&bequest).await,
         }
-        self.orphans.spared.is_in_transit.set(true);
-        Ok(bequest)
+        Ok(placed?.map(|()| bequest))
     }
 
     /// Undoes [`Fs::bequeath`], for a node that goes on after all.

@@ -6,8 +6,9 @@
 //! that of the file itself, and whoever waits for it holds none.
 
 use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_env::failpoint;
+use allmend_env::{failpoint, sleep};
 use rustix::io::Errno;
 
 use super::xattrs::{last_acl, sized};
@@ -18,24 +19,35 @@ use crate::protocol::abi::{Attr, Opcode, OpenOut, XattrIn, opened};
 use crate::protocol::reply::{Entry, Reply, Timeout};
 use crate::protocol::request::Request;
 
+const HAND_OVER_POLL: Duration = Duration::from_millis(10);
+
 /// No program sees this reply, so it can allow for a link that the kernel is about to take off.
 fn to_ourselves(inode: &Inode, mut attributes: Attr, timeout: Timeout) -> Reply {
     attributes.nlink += u32::from(inode.attributes.is_losing_link.get());
     Reply::Attributes(attributes, [timeout])
 }
 
+/// The reply to those of a node's own requests that are the same for any inode, even one that it has disowned. The read gate
+/// opens the file of each read that it lets through. If it could not, that read would get `EPERM`.
+pub fn reply_for_any_inode(opcode: Opcode) -> Option<Reply> {
+    // No handle has this number, so its release closes nothing.
+    let open = |flags| Some(Reply::small(OpenOut { flags, ..Default::default() }));
+    match opcode {
+        Opcode::Opendir => open(opened::KEEP_CACHE),
+        // Its close would wait for the file's write-backs, and on older kernels for its lock (`fuse_flush`).
+        Opcode::Open => open(opened::KEEP_CACHE | opened::DIRECT_IO | opened::NO_FLUSH),
+        Opcode::Read | Opcode::Flush | Opcode::Syncfs => Some(Reply::Empty),
+        _ => None,
+    }
+}
+
 impl Adapter {
-    pub(super) async fn own_call(&self, opcode: Opcode, inode: &Rc<Inode>, request: &mut Request) -> Answer {
-        let thread = request.header.thread;
+    pub(super) async fn own_call(&self, opcode: Opcode, request: &mut Request) -> Answer {
+        if let Some(reply) = reply_for_any_inode(opcode) {
+            return Ok(reply);
+        }
+        let (thread, inode) = (request.header.thread, &self.inode(request.inode())?);
         match opcode {
-            // No handle has this number, so its release closes nothing.
-            Opcode::Opendir => Ok(Reply::small(OpenOut { flags: opened::KEEP_CACHE, ..Default::default() })),
-            Opcode::Open => {
-                // Its close would wait for the file's write-backs, and on older kernels for its lock (`fuse_flush`).
-                let flags = opened::KEEP_CACHE | opened::DIRECT_IO | opened::NO_FLUSH;
-                Ok(Reply::small(OpenOut { flags, ..Default::default() }))
-            }
-            Opcode::Read | Opcode::Flush | Opcode::Syncfs => Ok(Reply::Empty),
             Opcode::Lookup => {
                 let named = inode_named(&request.take_name()?).and_then(|id| self.inode(id).ok());
                 let inode = named
@@ -85,6 +97,8 @@ impl Adapter {
             let attr = self.fs.getattr_locked(inode.file.id, is_mapped).await.map_err(errno)?;
             if !self.cache.is_in_use(inode) {
                 return Err(Errno::AGAIN);
+            } else if inode.size.may_be_above(attr.size) && self.is_quiet_for_hand_over() {
+                sleep(HAND_OVER_POLL).await;
             } else if !inode.size.is_up_to(attr.size, false) {
                 self.cache.approach(inode, attr.size, false).await;
             } else if !inode.file.receipts.are_in() {

@@ -16,7 +16,7 @@ use allmend_fs::FileId;
 use allmend_fuse::protocol::abi::Opcode;
 use allmend_fuse::protocol::request::Request;
 use allmend_fuse::tables::{Field, Note, Tables};
-use allmend_fuse::{Features, Kernel, Reply, handshake};
+use allmend_fuse::{Features, Kernel, Reply, handshake, reply_for_any_inode};
 use bytes::Bytes;
 use rustix::io::Errno;
 
@@ -134,6 +134,9 @@ impl Heir {
         let is_awaited = match request.opcode() {
             Some(Opcode::Destroy) => return self.device.reply(unique, Ok(Reply::Empty)),
             Some(Opcode::Forget | Opcode::BatchForget | Opcode::Interrupt) => false,
+            Some(open @ (Opcode::Open | Opcode::Opendir)) if self.is_of_predecessor(thread) => {
+                return self.device.reply(unique, reply_for_any_inode(open).ok_or(Errno::IO));
+            }
             _ if request.is_write_back() || self.is_of_predecessor(thread) => {
                 return self.device.reply(unique, Err(Errno::IO));
             }

@@ -274,6 +274,11 @@ impl Jobs for Barred {
         })
     }
 
+    fn working_directories(&self) -> LocalBoxFuture<'_, Option<Vec<u64>>> {
+        let connection = self.0.connection;
+        look(move || processes::working_directories(connection))
+    }
+
     fn holders(&self, files: Vec<(u64, Member)>) -> LocalBoxFuture<'_, Option<Vec<Member>>> {
         let connection = self.0.connection;
         look(move || {

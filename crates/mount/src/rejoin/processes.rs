@@ -65,11 +65,8 @@ pub struct Held {
 /// What `process` has of the mount with this `connection`. It can wait for a call that the process has under way.
 pub fn files_held(process: u32, connection: Connection) -> Vec<Held> {
     let open = |descriptor| {
-        let path = format!("/proc/{process}/fd/{descriptor}");
-        let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok();
-        let info = file
-            .filter(|it| Connection::of(it) == connection)
-            .and_then(|_| read(process, &format!("fdinfo/{descriptor}")))?;
+        number_of(&format!("/proc/{process}/fd/{descriptor}"), connection)?;
+        let info = read(process, &format!("fdinfo/{descriptor}"))?;
         let flags = i32::from_str_radix(field(&info, "flags:")?.trim(), 8).ok()?;
         Some(Held {
             ino: field(&info, "ino:")?.trim().parse().ok()?,
@@ -88,6 +85,17 @@ pub fn files_held(process: u32, connection: Connection) -> Vec<Held> {
         String::from_utf8_lossy(&read(process, "maps").unwrap_or_default()).lines().filter_map(mapped),
     );
     files
+}
+
+/// The numbers of the directories of the mount with this `connection` in which processes work.
+pub fn working_directories(connection: Connection) -> Vec<u64> {
+    numbers_in("/proc").filter_map(|process| number_of(&format!("/proc/{process}/cwd"), connection)).collect()
+}
+
+/// The number of the file at `path`, if that is on the mount with this `connection`. The mount is not asked.
+fn number_of(path: &str, connection: Connection) -> Option<u64> {
+    let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+    (Connection::of(&file) == connection).then_some(file.stx_ino)
 }
 
 fn numbers_in(dir: impl AsRef<Path>) -> impl Iterator<Item = u32> {

@@ -4,6 +4,9 @@
 //! whatever has been installed since. An upgrade starts the new program first, and has the old node hand over only when
 //! that is fit. If the new one fails even so, the old program takes over again.
 //!
+//! **A node has ended when it can run no more, and not when it can be reaped.** Its threads may be asleep in calls on its own
+//! mount, which only a successor will answer.
+//!
 //! Another supervisor asks for the mount at a socket that is named after the connection. Only this one's user may.
 
 #![allow(unsafe_code)]
@@ -27,7 +30,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::channel::{Channel, Message, Mounted, Received, Watched, socket_pair};
 use super::link::{Exit, SUPERVISED};
-use super::memory;
+use super::{memory, processes};
 use crate::mountpoint::{Connection, MountTable, hold_namespace};
 
 /// So many nodes in a row may break down within [`SHORT_LIFE`] of their start. A call that crashes one is sent to the next.
@@ -36,6 +39,9 @@ const SHORT_LIFE: Duration = Duration::from_secs(3);
 
 /// The pause after a successor that could not join.
 const RETRY: Duration = Duration::from_millis(100);
+
+/// How often a node is looked at whose end nobody would report.
+const LOOK: Duration = Duration::from_millis(50);
 
 /// How long the node of an upgrade has to become fit, and a caller to say what it wants.
 const FIT_MAX: Duration = Duration::from_secs(60);
@@ -250,7 +256,11 @@ impl Supervisor {
     async fn next_event(&self, node: &mut Node) -> Event {
         loop {
             let status = node.child.try_wait().ok().flatten();
-            let has_ended = status.is_some() || self.header.get(Field::Ended) == u64::from(node.child.id());
+            let has_ended = status.is_some()
+                || self.header.get(Field::Ended) == u64::from(node.child.id())
+                || processes::has_ended(node.child.id());
+            // Only the watchdog of a node that has served tells of its end. During an upgrade another supervisor may read that.
+            let next_look = if node.has_served && node.code.is_none() { SHORT_LIFE } else { LOOK };
             let received = match node.channel.try_receive() {
                 None if has_ended => {
                     // The watchdog hears of an end a moment before its cause can be had.
@@ -273,8 +283,7 @@ impl Supervisor {
                     Some(received) = node.channel.receive() => received,
                     _ = node.process.read(|_| node.child.try_wait().ok().flatten().ok_or(Errno::AGAIN)) => continue,
                     _ = self.line.read(|line| rustix::net::recv(line, &mut [0], RecvFlags::DONTWAIT).map(drop)) => continue,
-                    // During an upgrade another supervisor may have read the watchdog's word.
-                    () = sleep(SHORT_LIFE) => continue,
+                    () = sleep(next_look) => continue,
                 },
                 Some(received) => received,
             };

@@ -3,12 +3,15 @@
 //! New calls wait, and those under way end. Then every page is written back and dropped, everything is made durable, and
 //! other nodes take the advisory locks and the open files in trust. Only then are the tables marked as orderly. Until
 //! that moment the hand-over can be called off, and the node goes on as if nothing had happened.
+//!
+//! **Nothing is waited for without a limit while programs wait,** since whatever it is may be waiting for one of them. Before
+//! that moment the node lets them in again, and starts over. After it, the node ends as in a crash, which loses nothing.
 
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Crowd, failpoint, sleep, timeout};
-use allmend_fs::{Bequest, EXECUTE};
+use allmend_env::{Crowd, Instant, failpoint, now, sleep, spawn, timeout};
+use allmend_fs::{Bequest, EXECUTE, TRUST_TIME};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
 
@@ -27,6 +30,9 @@ const TRIES: [Duration; 6] = {
 };
 const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 
+/// How long the node may take to leave. Its successor needs the rest of the time for which the locks are kept.
+const LEAVING_MAX: Duration = TRUST_TIME.checked_div(6).unwrap();
+
 const POLL: Duration = Duration::from_millis(1);
 
 impl Adapter {
@@ -34,27 +40,68 @@ impl Adapter {
     /// [`Adapter::leave_to_successor`] must follow. Otherwise the node goes on.
     pub async fn hand_over(&self) -> Result<(), String> {
         let succession = self.succession();
-        let mut outcome = Err("some calls or write-backs do not end".to_owned());
+        let mut obstacle = "";
         for patience in TRIES {
             succession.enter(Phase::HandingOver);
             self.offers.withdraw_all();
-            if timeout(patience, self.fall_quiet(succession)).await.is_ok() {
-                outcome = self.bequeath(succession).await.map_err(|error| error.to_string());
-                break;
+            let end = now() + patience;
+            let outcome = match timeout(patience, self.save_everything(succession)).await {
+                Ok(Ok(())) => {
+                    obstacle = "no other node has taken this one's locks in time";
+                    self.bequeath(succession, end).await
+                }
+                Ok(Err(error)) => Err(error),
+                Err(_) => {
+                    obstacle = "some calls or write-backs do not end";
+                    Ok(false)
+                }
+            };
+            if matches!(outcome, Ok(true)) {
+                return Ok(());
             }
             succession.enter(Phase::Serving);
+            outcome.map_err(|error| error.to_string())?;
             sleep(BETWEEN_TRIES).await;
         }
-        outcome.inspect_err(|_| succession.enter(Phase::Serving))
+        Err(obstacle.to_owned())
+    }
+
+    /// Whether a hand-over keeps every call waiting. No size may be lowered then: the thread that clears the last page would
+    /// sleep until its fill is answered, keep the file's lock here, and at last clear what the successor has put there.
+    pub(in crate::calls) fn is_quiet_for_hand_over(&self) -> bool {
+        self.succession.get().is_some_and(|it| it.phase.get() == Phase::HandingOver && it.working.get() == 0)
     }
 
     /// Leaves the cluster after [`Adapter::hand_over`]. If that fails, the others recover this node, which loses nothing.
     pub async fn leave_to_successor(&self) {
-        self.cache.doubt_everything().await;
-        self.handles.close_all();
-        _ = self.fs.unmount().await;
+        let leave = async {
+            self.cache.doubt_everything().await;
+            self.handles.close_all();
+            _ = self.fs.unmount().await;
+        };
+        if timeout(LEAVING_MAX, leave).await.is_err() {
+            self.fs
+                .cluster()
+                .stop("this node is slow to leave, and has stopped so that its successor can begin");
+        }
         // Before Linux 6.9, a request that has been read must have been accepted.
         self.cache.hear_backlog().await;
+    }
+
+    /// Makes everything durable that programs have done. It may be cancelled.
+    async fn save_everything(&self, succession: &Succession) -> allmend_fs::Result<()> {
+        self.fall_quiet(succession).await;
+        let fs = self.fs.clone();
+        spawn(async move { fs.sync().await }).await?;
+        for (number, file) in self.open_by_number(succession) {
+            // Nobody can have written to a running program so far.
+            if rights_for(file.flags) == EXECUTE
+                && let Ok(attr) = self.fs.getattr(file.handle.file()).await
+            {
+                succession.descriptors.borrow().get(&number).inspect(|it| it.set_modified(&to_wire(&attr)));
+            }
+        }
+        Ok(())
     }
 
     /// Returns once no call is under way, the kernel has acted on every reply, and it has no page.
@@ -67,7 +114,10 @@ impl Adapter {
             self.cache.end_absences().await;
             let (mut files, crowd) = (self.cache.inodes.borrow().all(), Crowd::default());
             files.retain(|it| {
-                !it.filled.is_empty() || !it.file.receipts.are_in() || !it.trust.receipts.are_in()
+                !it.filled.is_empty()
+                    || !it.file.receipts.are_in()
+                    || !it.trust.receipts.are_in()
+                    || it.file.has_truncators()
             });
             if files.is_empty() {
                 return;
@@ -77,6 +127,7 @@ impl Adapter {
                 crowd.run(async move {
                     inode.trust.receipts.wait(&*self.cache.kernel).await;
                     file.receipts.wait(&*self.cache.kernel).await;
+                    self.cache.outlast_truncators(&file).await;
                     self.cache.drop_pages_in_turn(&file).await;
                 })
             };
@@ -85,23 +136,18 @@ impl Adapter {
         }
     }
 
-    async fn bequeath(&self, succession: &Succession) -> allmend_fs::Result<()> {
-        self.fs.sync().await?;
+    /// False if that could not be done by the `end` of this try.
+    async fn bequeath(&self, succession: &Succession, end: Instant) -> allmend_fs::Result<bool> {
         let (tables, open) = (&succession.tables, self.open_by_number(succession));
-        for (number, file) in open.iter().filter(|(_, file)| rights_for(file.flags) == EXECUTE) {
-            // Nobody can have written to a running program so far.
-            if let Ok(attr) = self.fs.getattr(file.handle.file()).await {
-                succession.descriptors.borrow().get(number).inspect(|it| it.set_modified(&to_wire(&attr)));
-            }
-        }
-        let bequest = self.fs.bequeath(open.iter().map(|(number, file)| (*number, &file.handle))).await?;
+        let handles = open.iter().map(|(number, file)| (*number, &file.handle));
+        let Some(bequest) = self.fs.bequeath_within(end - now(), handles).await? else { return Ok(false) };
         tables.write_note(Note::Bequest, &serde_json::to_vec(&bequest).expect("it has no map"));
         failpoint("fuse.handover.bequeathed").await;
         for inode in self.cache.inodes.borrow().all().iter().filter(|it| !it.file.may_lack_write_backs()) {
             inode.record.inspect(|record| record.set_pages(None));
         }
         tables.header.set(Field::IsOrderly, 1);
-        Ok(())
+        Ok(true)
     }
 
     fn open_by_number(&self, succession: &Succession) -> FxHashMap<u64, Rc<OpenFile>> {

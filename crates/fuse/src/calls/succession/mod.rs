@@ -75,6 +75,11 @@ pub trait Jobs {
     /// The numbers of the files that barred processes have open for reading and writing, or mapped shared. `None` if
     /// they cannot be told.
     fn files_in_reach(&self) -> LocalBoxFuture<'_, Option<Vec<u64>>>;
+
+    /// The numbers of the directories in which processes work. `None` if they cannot be told.
+    fn working_directories(&self) -> LocalBoxFuture<'_, Option<Vec<u64>>> {
+        Box::pin(async { None })
+    }
 }
 
 /// How a node keeps its mount ready for a successor.

@@ -12,9 +12,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
-use allmend_env::{Instant, Pace, failpoint, sleep_until, spawn};
+use allmend_env::{Instant, Pace, failpoint, sleep_until, spawn, timeout};
 use allmend_fs::{EXECUTE, Error};
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -27,6 +29,7 @@ use crate::cache::to_wire;
 use crate::calls::Adapter;
 use crate::calls::following::Cause;
 use crate::calls::handles::rights_for;
+use crate::calls::moves::can_move;
 use crate::kernel::LAST_SIZE;
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
@@ -34,6 +37,9 @@ use crate::tables::{Field, Note};
 
 /// How many files are opened, or directories followed, at a time.
 const AT_ONCE: usize = 64;
+
+/// How long programs wait for their working directories to be moved. A waiting call may have locked a directory on the way.
+const FOLLOWING_MAX: Duration = Duration::from_millis(500);
 
 const STALE: &str = "may have loaded old bytes from a mapping";
 
@@ -129,6 +135,7 @@ impl Adapter {
         let need_work =
             inodes.filter(|inode| std::future::ready(inode.opens.get() > 0 || !inode.filled.is_empty()));
         need_work.for_each_concurrent(AT_ONCE, |inode| self.renew(inode)).await;
+        _ = timeout(FOLLOWING_MAX, self.follow_working_directories(succession)).await;
         let half_made = succession.half_made.borrow().len();
         if half_made > 0 {
             tracing::warn!("{half_made} calls fail, since the last node had begun their changes");
@@ -307,10 +314,27 @@ impl Adapter {
         self.cache.bring_owner(&inode.file, &attr, |other| other.id == inode.id).await;
     }
 
+    /// Brings the directories that `getcwd` shows to where they are now, since that asks nobody.
+    async fn follow_working_directories(&self, succession: &Succession) {
+        let numbers = FxHashSet::from_iter(succession.jobs.working_directories().await.into_iter().flatten());
+        let mut shown = BTreeMap::new();
+        let all = self.cache.inodes.borrow().all();
+        for inode in all.into_iter().filter(|inode| numbers.contains(&inode.file.id.block().0)) {
+            let mut next = Some(inode);
+            while let Some(inode) = next.filter(|it| can_move(it) && !shown.contains_key(&it.id.0))
+                && let Some((parent, _)) = inode.name()
+            {
+                next = self.inode(parent).ok();
+                shown.insert(inode.id.0, self.follow(&inode, Cause::Moved(None)));
+            }
+        }
+        join_all(shown.into_values()).await;
+    }
+
     /// Brings each directory to where it is now, since no move was heard of while there was no node.
     async fn follow_all(self: Rc<Self>, must_walk: bool) {
         let (mut directories, pace) = (self.cache.inodes.borrow().all(), Pace::default());
-        directories.retain(|inode| crate::calls::moves::can_move(inode));
+        directories.retain(|inode| can_move(inode));
         let follow = async |inode: Rc<Inode>| {
             pace.step().await;
             inode.file.presence.get_or_init(|| self.fs.be_present_in(inode.file.id));
