@@ -33,6 +33,10 @@ groups:
         expr: increase(allmend_io_errors_total[10m]) > 0
         labels: {severity: critical}
         annotations: {summary: "Calls on {{ $labels.instance }} fail with I/O errors."}
+      - alert: AllmendDamagedData
+        expr: increase(allmend_checksum_failures_total[1d]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has read data that fails its checksum. Its log names the file."}
       - alert: AllmendScrubFoundDamage
         expr: increase(allmend_scrub_findings_total[1d]) > 0
         labels: {severity: critical}

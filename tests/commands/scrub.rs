@@ -7,7 +7,7 @@ use std::path::Path;
 use allmend_format::BlockAddr;
 use serde_json::Value;
 
-use crate::common::{Farm, contents};
+use crate::common::{Farm, contents, first_block_of};
 
 /// The exit code and the output of a scrub of `path`.
 fn scrub(farm: &Farm, path: &Path, flags: &[&str]) -> (i32, String) {
@@ -51,6 +51,31 @@ fn a_flipped_bit_is_named_by_its_path_while_the_volume_stays_mounted() {
     assert_eq!(farm.node(1).counter("/fs/scrub_findings"), 2);
     assert_eq!(scrub(&farm, &farm.path(1, "show/shot/41.exr"), &[]).0, 0);
     flip(&farm, inode);
+    farm.finish();
+}
+
+#[test]
+fn a_flipped_bit_in_a_frame_fails_its_read_and_is_named_by_the_log_the_scrub_and_fsck() {
+    let farm = with_frames(3);
+    farm.unmount_all();
+    let block = first_block_of(&farm, "/show/shot/1.exr").0 + 3;
+    flip(&farm, block);
+    let checked = farm.run(["fsck", &farm.url(), "--data"]);
+    assert!(
+        checked.status.code() == Some(4) && checked.output.contains("(/show/shot/1.exr)"),
+        "{}",
+        checked.output
+    );
+
+    let frame = farm.mount(0).path("show/shot/1.exr");
+    assert_eq!(fs::read(&frame).unwrap_err().raw_os_error(), Some(libc::EIO));
+    farm.node(0).wait_for_log("show/shot/1.exr");
+    farm.node(0).wait_for_log("is damaged at offset 12288");
+    assert!(farm.node(0).counter("/fs/checksum_failures") > 0);
+    let (code, output) = scrub(&farm, &farm.path(0, ""), &[]);
+    assert!(code == 4 && output.starts_with(&format!("{}: ", frame.display())), "{output}");
+    fs::write(&frame, contents(1, 70_000)).unwrap();
+    assert_eq!(scrub(&farm, &farm.path(0, ""), &[]).0, 0);
     farm.finish();
 }
 

@@ -81,3 +81,10 @@ pub fn contents(seed: u64, len: usize) -> Vec<u8> {
 pub fn waits_for_lock(thread: std::num::NonZeroI32) -> bool {
     std::fs::read_to_string(format!("/proc/self/task/{thread}/stat")).is_ok_and(|stat| stat.contains(") D "))
 }
+
+/// Where the file at `path` begins on the disk. The volume must be unmounted, and the file have several blocks there.
+pub fn first_block_of(farm: &Farm, path: &str) -> allmend_format::BlockAddr {
+    let inode = farm.must(["inspect", &farm.url(), "inode", path]);
+    let extent = inode.split_once("from its block 0: blocks ").unwrap().1;
+    allmend_format::BlockAddr(extent.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap())
+}

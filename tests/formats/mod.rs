@@ -13,6 +13,7 @@
 //! | `format-2-features-half-repaired` | those features with the mark of an unfinished repair |
 //! | `format-2-quotas` | `quotas`, and one on `shots` whose counters are in the journals; the flags of `racks` and `early-fences` |
 //! | `format-2-quotas-half-repaired` | those with the mark of an unfinished repair |
+//! | `format-2-checksums` | `checksums` in roots and in leaves, some of them unknown, and a file whose data fails one |
 //! | `format-2-wide` | over 1,024 slots, the traits of `racks`, and the terms of `early-fences` |
 //!
 //! When the format gains a feature, teach `freeze_a_volume` to use it, and add a volume:
@@ -29,7 +30,7 @@ use std::process::Command;
 use crate::common::*;
 use allmend_format::slot::{Control, Heartbeat};
 use allmend_format::view::Head;
-use allmend_format::{BLOCK_BYTES, BlockAddr, Features, InSector, Plan, SECTOR_BYTES, Slot, Superblock};
+use allmend_format::{BLOCK_BYTES, Features, InSector, Plan, SECTOR_BYTES, Slot, Superblock};
 
 /// How the name of a volume ends that was frozen in the middle of a repair.
 const HALF_REPAIRED: &str = "-half-repaired";
@@ -77,6 +78,10 @@ const LIST: &str = r#"
     getfattr --only-values -n user.large blocks | cksum
 "#;
 
+/// Of the file `damaged`, which has to go before a listing.
+const DAMAGED_BLOCK: u64 = 3;
+const REMOVE_DAMAGED: &str = "rm 0/damaged; touch -d @0 0";
+
 fn specimens() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/formats")
 }
@@ -120,10 +125,7 @@ fn repair(farm: &Farm, options: &[&str]) {
 fn retire_a_block(farm: &Farm, layout: &Superblock) -> u64 {
     fs::write(farm.mount(0).path("relocated"), [b'r'; 3 * BLOCK_BYTES]).unwrap();
     farm.unmount_all();
-    let inode = farm.must(["inspect", &farm.url(), "inode", "/relocated"]);
-    let extent = inode.split_once("from its block 0: blocks ").unwrap().1;
-    let edge =
-        BlockAddr(extent.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap()).offset();
+    let edge = first_block_of(farm, "/relocated").offset();
 
     farm.mount(0);
     let call = begin_hole(farm, 0, ["--punch-hole", "-o1000", "-l9000", "relocated"]);
@@ -189,6 +191,12 @@ fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
             assert!(report.contains("replay"), "{report}");
         }
         farm.mount(0);
+        if image.to_str().unwrap().contains("checksums") {
+            let damaged = File::open(farm.path(0, "damaged")).unwrap();
+            let fails = |block: &u64| damaged.read_at(&mut [0], block * BLOCK_BYTES as u64).is_err();
+            assert!((0..1280).filter(fails).eq([DAMAGED_BLOCK]));
+            farm.shell(REMOVE_DAMAGED);
+        }
         assert_eq!(farm.shell(LIST), fs::read_to_string(image.with_extension("txt")).unwrap(), "{image:?}");
         if image.to_str().unwrap().contains("quotas") {
             assert_eq!(
@@ -304,6 +312,12 @@ fn freeze_a_wide_volume() {
     let control = Control::decode(&sector(superblock.control_offset(slot)), volume, slot.0).unwrap();
     let heartbeat = Heartbeat::decode(&sector(superblock.heartbeat_offset(slot)), volume, slot.0).unwrap();
     assert!(superblock.is_wide() && control.traits.rack().is_some() && heartbeat.terms.patience_ms > 0);
+    compress(&farm, &superblock, &image);
+}
+
+/// Makes `image` of the raw copy of a volume that two nodes have used, without the filler in their journals.
+fn compress(farm: &Farm, superblock: &Superblock, image: &Path) {
+    let raw = File::options().write(true).open(farm.dir().join("raw")).unwrap();
     for ring in [0, 1].map(|slot| superblock.journal_area(Slot(slot))) {
         raw.write_all_at(&vec![0; (3 << 20) - BLOCK_BYTES], ring.start + (1 << 20)).unwrap();
     }
@@ -311,4 +325,35 @@ fn freeze_a_wide_volume() {
         "qemu-img convert -c -f raw -O qcow2 -o cluster_size=4096 ../raw {}",
         image.display()
     ));
+}
+
+#[test]
+#[ignore = "it adds a volume to the repository"]
+fn freeze_a_volume_with_damaged_data() {
+    let image = specimens().join(format!("{}.qcow2", std::env::var("ALLMEND_FREEZE").unwrap()));
+    assert!(!image.exists(), "a frozen volume is never replaced");
+    let farm = Farm::unformatted(Setup { size: "256M", ..Setup::default() });
+    farm.must(["mkfs", &farm.url(), "--slots", "2", "--journal-size", "4M"]);
+    farm.mount(0);
+    farm.shell("printf %4096d $(seq 1280) >0/damaged; printf %4095d $(seq 1280) >0/large");
+    farm.unmount_all();
+    let (disk, offset) =
+        (farm.dir().join("disk"), (first_block_of(&farm, "/damaged") + DAMAGED_BLOCK).offset());
+    farm.must(["disk", "flip", "--dir", disk.to_str().unwrap(), &offset.to_string(), "0"]);
+
+    let nodes = [0, 1].map(|node| farm.mount(node));
+    farm.shell(POPULATE);
+    farm.shell("truncate -s 5000000 0/large; sync 0 1");
+    let overwritten = File::options().write(true).open(farm.path(0, "large")).unwrap();
+    overwritten.write_all_at(b"its sum is unknown", 1 << 20).and_then(|()| overwritten.sync_all()).unwrap();
+    nodes.iter().for_each(|node| node.kill());
+    drop(overwritten);
+    farm.shell(&format!("qemu-img convert -O raw {} ../raw", lun(&farm)));
+    let superblock = Superblock::decode(&fs::read(farm.dir().join("raw")).unwrap()[..BLOCK_BYTES]).unwrap();
+    compress(&farm, &superblock, &image);
+
+    farm.must(["fsck", &farm.url()]);
+    farm.mount(0);
+    farm.shell(REMOVE_DAMAGED);
+    fs::write(image.with_extension("txt"), farm.shell(LIST)).unwrap();
 }

@@ -37,6 +37,12 @@ pub struct Args {
     // was not measured on real damage. See `journal/decisions/fsck-repair.md`.
     #[arg(long)]
     repair: bool,
+    /// Also read every block of data, and name the files that fail their checksums or cannot be read.
+    // It finds what the disk has damaged inside files. Off, since it reads the whole volume while the farm is down: 28
+    // hours for 200 TB at 2 GB/s. Turn it on for a snapshot, or after the array has lost data; `allmend scrub` does the
+    // same on a mounted volume. See `journal/decisions/data-checksums.md`.
+    #[arg(long)]
+    data: bool,
     /// The disk's former size, if it has been enlarged and the volume not yet grown. The superblock's copy is there.
     #[arg(long, value_name = "SIZE", value_parser = crate::size::parse)]
     old_size: Option<u64>,
@@ -66,6 +72,7 @@ async fn check(args: &Args) -> anyhow::Result<u8> {
     let checking = async {
         let options = Options {
             repair: args.repair,
+            data: args.data,
             old_disk_bytes: args.old_size,
             lost_sectors: args.lost_sectors.clone().unwrap_or_default(),
             announce: Some(announce_beside(bar.clone(), args.json)),

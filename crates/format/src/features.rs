@@ -50,6 +50,8 @@ pub enum Feature {
     EarlyFences,
     /// Inodes may be labelled with a [quota](crate::quota), which every node then counts.
     Quotas,
+    /// Files have [checksums](crate::sums) of their data, which every node then keeps right.
+    Checksums,
 }
 
 /// What there is to know of a [`Feature`].
@@ -75,11 +77,15 @@ impl Feature {
         Self::EarlyFences,
         Self::Racks,
         Self::Quotas,
+        Self::Checksums,
     ];
 
     /// Its name, its gain and its numbers.
     pub const fn about(self) -> About {
         let (name, bit, protocol, gain) = match self {
+            Self::Checksums => {
+                ("checksums", 2, 11, "data that the disk has damaged gives an error, not wrong bytes")
+            }
             Self::StatedLeases => (
                 "stated-leases",
                 7,

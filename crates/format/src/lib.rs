@@ -26,6 +26,7 @@ pub mod remap;
 mod seal;
 mod sector;
 pub mod slot;
+pub mod sums;
 mod superblock;
 mod traits;
 pub mod view;

@@ -85,6 +85,8 @@ pub enum Error {
     WritesLost,
     #[error("block {block} is corrupt: {damage}")]
     Corrupt { block: BlockAddr, damage: Damage },
+    #[error("the file's block at offset {offset} fails its checksum")]
+    BadSum { offset: u64 },
     #[error(transparent)]
     Disk(#[from] allmend_device::Error),
     #[error("a lock cannot be had until somebody has seen to the disk; the nodes' logs say why")]
@@ -140,9 +142,12 @@ impl Error {
             Self::NoTrustee => libc::EBUSY,
             Self::Interrupted => libc::EINTR,
             Self::Stale | Self::Displaced | Self::LeaseVoid | Self::Contended => libc::ESTALE,
-            Self::WritesLost | Self::Corrupt { .. } | Self::Disk(_) | Self::Blocked | Self::Stopped => {
-                libc::EIO
-            }
+            Self::WritesLost
+            | Self::Corrupt { .. }
+            | Self::BadSum { .. }
+            | Self::Disk(_)
+            | Self::Blocked
+            | Self::Stopped => libc::EIO,
         }
     }
 

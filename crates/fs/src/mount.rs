@@ -199,6 +199,7 @@ impl Fs {
             self.outlast_trusts().await;
             self.turns.begin_leaving();
             let synced = self.sync().await;
+            self.settle_all_sums().await;
             self.turns.outlast_background().await;
             self.sweep_last().await;
             self.lock_waits.outlast_all().await;

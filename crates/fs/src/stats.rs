@@ -26,6 +26,8 @@ pub(crate) struct Counters {
     pub quota_polls: Cell<u64>,
     pub quota_refusals: Cell<u64>,
     pub scrub_findings: Cell<u64>,
+    /// Reads of data that failed by a checksum.
+    pub checksum_failures: Cell<u64>,
 }
 
 /// The counters of every layer of a node.

@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 
 use crate::claims::{Claim, Claimant};
 use crate::contents::{Contents, Item};
+use crate::data;
 use crate::finding::Findings;
 use crate::sieve::Sifted;
 use crate::volume::{Fault, Fetched, READS_IN_FLIGHT, Volume, expect, runs};
@@ -232,7 +233,7 @@ impl Census {
                     kind: entry.kind,
                 });
             }
-            Item::Bytes(..) => {}
+            Item::Bytes(..) | Item::Sums(_) => {}
         }
     }
 }
@@ -259,6 +260,8 @@ async fn examine(
         census.flawed.insert(number);
         census.findings.absorb(findings);
     }
+    let bad_data = data::check_all(volume, &block).await?;
+    census.borrow_mut().findings.absorb(bad_data);
     Ok(())
 }
 

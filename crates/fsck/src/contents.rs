@@ -4,12 +4,14 @@
 //! what the check accepts. It relies on items arriving in rising order of keys.
 
 use std::fmt;
+use std::ops::Range;
 
 use allmend_format::inode::{FileKind, Flag, Inode};
 use allmend_format::item::{
-    CHUNK_BYTES, CONTENT, DirEntry, Mapping, NAME_BYTES_MAX, RECEIPTS, Receipt, XATTR_BYTES_MAX,
+    CHUNK_BYTES, CONTENT, DirEntry, Mapping, NAME_BYTES_MAX, RECEIPTS, Receipt, SUMS, XATTR_BYTES_MAX,
     XATTR_PLACE_KEYS, XATTRS, xattr_keys,
 };
+use allmend_format::sums::Sums;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock};
 
 use crate::Problem;
@@ -21,6 +23,8 @@ pub(crate) enum Item<'a> {
     /// A node of the tree, which is no item but belongs to the file as they do.
     Node(BlockAddr),
     Mapping(Mapping),
+    /// Checksums, which are all of written blocks.
+    Sums(Sums),
     /// An entry, and its key unless it needs another key or another name.
     Entry(DirEntry<'a>, Option<u64>),
     /// A chunk of inline bytes, a part of an extended attribute, or a receipt.
@@ -61,10 +65,8 @@ pub(crate) struct Contents<'a, Keep> {
     size: u64,
     /// The lowest block of the file that the next mapping may have.
     mapped_end: u64,
-    /// Written blocks cover the file up to here without a gap.
-    solid_end: u64,
-    /// The end of the last written mapping.
-    written_end: u64,
+    /// The written blocks, in stretches that do not touch.
+    written: Vec<Range<u64>>,
     /// The last hash of a name, and the names seen under it.
     bucket: (u64, Vec<Vec<u8>>),
     /// The key that continues the current run of chunks, and how many more bytes it may have.
@@ -82,8 +84,7 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
             blocks: 0,
             size: 0,
             mapped_end: 0,
-            solid_end: 0,
-            written_end: 0,
+            written: Vec::new(),
             bucket: (0, Vec::new()),
             next_chunk: Some((0, BLOCK_BYTES)),
         }
@@ -132,12 +133,13 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
     /// Checks that the written blocks cover the size, and go no further, unless a flag allows it.
     fn check_coverage(&mut self, inode: &Inode) {
         let size = inode.size.get();
-        let (size_blocks, gap) = (size.div_ceil(BLOCK_BYTES as u64), self.solid_end);
+        let size_blocks = size.div_ceil(BLOCK_BYTES as u64);
+        let gap = self.written.first().filter(|first| first.start == 0).map_or(0, |first| first.end);
         if gap < size_blocks && !inode.has(Flag::Sparse) {
             let detail = format_args!("its size of {size} covers its block {gap}, which is not written");
             self.flaw(Problem::SizeOverUnwritten, detail);
         }
-        if self.written_end > size_blocks && !inode.has(Flag::Trimming) {
+        if self.written.last().is_some_and(|last| last.end > size_blocks) && !inode.has(Flag::Trimming) {
             self.flaw(Problem::DataPastSize, format_args!("it has written blocks past its size of {size}"));
         }
     }
@@ -150,12 +152,27 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         self.mapped_end = mapping.end();
         self.blocks += mapping.extent.blocks;
         if mapping.written {
-            self.written_end = mapping.end();
-            if mapping.index == self.solid_end {
-                self.solid_end = mapping.end();
-            }
+            let before = self.written.pop_if(|last| last.end == mapping.index);
+            self.written.push(before.map_or(mapping.index, |before| before.start)..mapping.end());
         }
         Some(Item::Mapping(mapping))
+    }
+
+    /// A sum that has outlived its block would fail the next bytes in that place, if those come without one.
+    fn sums(&mut self, key: u64, value: &[u8]) -> Option<Item<'static>> {
+        let stored = Sums::decode(key, value).ok()?;
+        let (blocks, inode) = (stored.blocks(), self.block.inode());
+        let mut kept = Sums::unknown(blocks.clone());
+        let first = self.written.partition_point(|written| written.end <= blocks.start);
+        for written in self.written[first..].iter().take_while(|written| written.start < blocks.end) {
+            kept.set(&stored.over(written.start.max(blocks.start)..written.end.min(blocks.end)));
+        }
+        if kept != stored && !inode.has(Flag::Trimming) && inode.unfinished_hole().is_none() {
+            let detail =
+                format_args!("from its block {} on, it has checksums of what is not written", blocks.start);
+            self.flaw(Problem::BadItem, detail);
+        }
+        Some(Item::Sums(kept))
     }
 
     fn entry<'v>(&mut self, key: u64, value: &'v [u8]) -> Option<Item<'v>> {
@@ -223,6 +240,7 @@ impl<Keep: FnMut(Item<'_>)> Visitor for Contents<'_, Keep> {
             Layout::Entries if RECEIPTS.contains(&key) => {
                 Receipt::decode(value).ok().map(|_| Item::Bytes(key, value))
             }
+            Layout::Mappings if SUMS.contains(&key) => self.sums(key, value),
             _ if !CONTENT.contains(&key) => None,
             Layout::Mappings => self.mapping(key, value),
             Layout::Entries => self.entry(key, value),

@@ -73,7 +73,7 @@ pub enum Problem {
     QuotaCount,
     /// An earlier repair did not run to its end.
     UnfinishedRepair,
-    /// A block of a file's data cannot be read. Only a scrub looks.
+    /// A block of a file's data cannot be read, or fails its checksum. Only a scrub looks, and a check of the data.
     BadData,
 }
 
@@ -115,7 +115,7 @@ fn may_cost_data(problem: Problem, subject: Subject) -> bool {
         BadBlock | TreeOrder | TreeVersion | BadItem | SizeOverUnwritten | DanglingName => {
             matches!(subject, Subject::Inode(_))
         }
-        OwnedTwice => true,
+        OwnedTwice | BadData => true,
         _ => false,
     }
 }

@@ -9,10 +9,11 @@ use std::io::{self, Write};
 use allmend_device::Disk;
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::inode::{Flag, Time};
-use allmend_format::item::{CONTENT, DirEntry, Mapping, RECEIPTS, Receipt, XATTR_PLACE_KEYS};
+use allmend_format::item::{CONTENT, DirEntry, Mapping, RECEIPTS, Receipt, SUMS, XATTR_PLACE_KEYS};
 use allmend_format::ledger::Entry;
 use allmend_format::quota::{Amount, PAGE_QUOTAS, QuotaId};
 use allmend_format::record::Record;
+use allmend_format::sums::Sums;
 use allmend_format::{
     BLOCK_BYTES, Block, BlockAddr, BlockKind, Features, FileId, GroupId, SEAL_BYTES, Slot, Superblock,
 };
@@ -190,6 +191,15 @@ impl Listing<'_> {
 
     fn describe(&self, key: u64, value: &[u8]) -> Option<String> {
         Some(match self.layout {
+            Layout::Mappings if SUMS.contains(&key) => {
+                let sums = Sums::decode(key, value).ok()?;
+                let known = sums.iter().filter(|(_, sum)| sum.is_some()).count();
+                format!(
+                    "{known} checksums, among its blocks {}-{}",
+                    sums.blocks().start,
+                    sums.blocks().end - 1
+                )
+            }
             _ if RECEIPTS.contains(&key) => format!("{:?}", Receipt::decode(value).ok()?),
             _ if !CONTENT.contains(&key) && key.is_multiple_of(XATTR_PLACE_KEYS) => {
                 format!("extended attribute \"{}\"", value.escape_ascii())

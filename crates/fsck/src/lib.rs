@@ -11,6 +11,7 @@ mod bitmaps;
 mod census;
 mod claims;
 mod contents;
+mod data;
 mod exclusive;
 mod finding;
 mod fingerprint;
@@ -38,9 +39,10 @@ use std::rc::Rc;
 
 use allmend_device::Disk;
 use allmend_format::{BlockAddr, SuperblockError};
+pub use data::Data;
 pub use finding::{Finding, Findings, Problem, Subject};
 pub use inspect::{Target, inspect};
-pub use piecemeal::{Checker, Data, Metadata};
+pub use piecemeal::{Checker, Metadata};
 use repair::{Ending, Hazard};
 pub use report::{Report, Usage};
 use survey::Survey;
@@ -112,6 +114,8 @@ pub enum Error {
 pub struct Options {
     /// Mend what is found.
     pub repair: bool,
+    /// Also read all the files' data, and hold it against its checksums.
+    pub data: bool,
     /// Where the volume ends, if the disk has been enlarged since. Used only if the first block is damaged.
     pub old_disk_bytes: Option<u64>,
     /// The sectors that a repair may take for lost, if it cannot read them.
@@ -223,9 +227,10 @@ pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
 
 /// Surveys the files, repairs them if asked to, and fills in `report`.
 async fn walk(volume: &Volume, options: &Options, hazard: Hazard, report: &mut Report) -> Result<()> {
+    let with_data = Volume { reads_data: options.data, ..volume.clone() };
     let mut survey = match options.repair {
         true => Survey::take(volume, options).await?,
-        false => Survey::take_of_damage(volume, options).await?,
+        false => Survey::take_of_damage(&with_data, options).await?,
     };
     report.found.absorb(paths::findings_with_paths(volume, &survey).await?);
     if options.repair {
@@ -256,5 +261,15 @@ async fn walk(volume: &Volume, options: &Options, hazard: Hazard, report: &mut R
     }
     report.usage = survey.usage;
     report.walked = true;
+    drop(survey);
+    // A repair walks the volume several times, and can do nothing for the data.
+    if options.repair && options.data {
+        let survey = Survey::take_of_damage(&with_data, options).await?;
+        let mut bad_data = paths::findings_with_paths(volume, &survey).await?;
+        bad_data.counts.retain(|problem, _| *problem == Problem::BadData);
+        bad_data.described.retain(|finding| finding.problem == Problem::BadData);
+        report.found.absorb(bad_data.clone());
+        report.remaining.get_or_insert_default().absorb(bad_data);
+    }
     Ok(())
 }

@@ -3,19 +3,15 @@
 //! They only read, past every cache, and take no lock. So what they find is damage only if its file or group was at
 //! rest meanwhile, which the caller must see to.
 
-use std::ops::RangeInclusive;
-
 use allmend_cluster::RemappedDisk;
 use allmend_format::group::BITMAP_BLOCKS;
-use allmend_format::item::{CONTENT, Mapping};
-use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId, GroupId, Superblock};
-use futures::{StreamExt, TryStreamExt, stream};
+use allmend_format::{Block, BlockAddr, BlockKind, Extent, FileId, GroupId, Superblock};
 
 use crate::claims::union;
-use crate::contents::{Contents, Item, Layout};
-use crate::tree::{self, Visitor};
-use crate::volume::{Volume, expect, pieces};
-use crate::{Findings, Problem, Result, Subject, bitmaps, superblock};
+use crate::contents::{Contents, Item};
+use crate::data::{self, Data};
+use crate::volume::{Volume, expect};
+use crate::{Findings, Problem, Result, Subject, bitmaps, superblock, tree};
 
 /// How many reads of one file's data are under way at once. They share the node's connection with its jobs.
 const DATA_READS_IN_FLIGHT: usize = 2;
@@ -34,21 +30,15 @@ pub struct Metadata {
     pub blocks_read: u64,
 }
 
-/// What the reading of a part of a file's data has shown.
-#[derive(Default)]
-pub struct Data {
-    /// What is wrong with it.
-    pub findings: Findings,
-    /// The block of the file at which to go on, if there is more.
-    pub next: Option<u64>,
-    /// How many blocks were read.
-    pub blocks_read: u64,
-}
-
 impl Checker {
     /// It waits only once for each sector that the disk cannot read, so it should not live long.
     pub fn new(disk: &RemappedDisk, superblock: &Superblock) -> Self {
-        Self(Volume { disk: disk.clone(), superblock: superblock.clone(), unreadable: Default::default() })
+        Self(Volume {
+            disk: disk.clone(),
+            superblock: superblock.clone(),
+            unreadable: Default::default(),
+            reads_data: false,
+        })
     }
 
     /// The inode of `file` as the disk has it, or what is wrong with that.
@@ -85,7 +75,7 @@ impl Checker {
                 extents.push(addr.into());
             }
             Item::Mapping(mapping) => extents.push(mapping.extent),
-            Item::Entry(..) | Item::Bytes(..) => {}
+            Item::Entry(..) | Item::Bytes(..) | Item::Sums(_) => {}
         });
         tree::walk(&self.0, inode, &mut contents).await?;
         findings.absorb(contents.finish());
@@ -117,25 +107,7 @@ impl Checker {
 
     /// Reads up to `blocks` of the written blocks of a file, from its block number `from` on.
     pub async fn data(&self, inode: &Block, from: u64, blocks: u64) -> Result<Data> {
-        if Layout::of(inode.inode()) != Layout::Mappings {
-            return Ok(Data::default());
-        }
-        let mut part = Part { superblock: &self.0.superblock, from, room: blocks, found: vec![], next: None };
-        tree::walk(&self.0, inode, &mut part).await?;
-        let reads = part.found.iter().flat_map(|mapping| pieces(mapping.extent).map(|it| (*mapping, it)));
-        let read = async |(mapping, piece): (Mapping, Extent)| {
-            let stretch =
-                self.0.read(piece.start.offset(), piece.blocks as usize * BLOCK_BYTES, |_| true).await?;
-            let in_file = |at: &u64| BlockAddr(mapping.index).offset() + (at - mapping.extent.start.offset());
-            Result::<_>::Ok(stretch.unreadable.first().map(|at| (in_file(at), stretch.unreadable.len())))
-        };
-        let bad: Vec<_> = stream::iter(reads).map(read).buffered(DATA_READS_IN_FLIGHT).try_collect().await?;
-        let mut findings = Findings::default();
-        for (offset, sectors) in bad.into_iter().flatten() {
-            let detail = format_args!("the disk cannot read {sectors} of its sectors, from byte {offset} on");
-            findings.note(Problem::BadData, inode.owner().as_file(), detail);
-        }
-        Ok(Data { findings, next: part.next, blocks_read: blocks - part.room })
+        data::check_part(&self.0, inode, from, blocks, DATA_READS_IN_FLIGHT).await
     }
 
     /// Checks a group's header against its bitmaps. Also says how many blocks that read.
@@ -150,6 +122,8 @@ impl Checker {
     /// Checks that the superblock and its copy can be read, and agree.
     pub async fn superblock(&self) -> Result<Findings> {
         let mut findings = Findings::default();
+        // Another node may have grown the volume since this one last asked.
+        self.0.disk.raw().refresh_capacity().await?;
         let end = Some(BlockAddr(self.0.superblock.blocks).offset());
         match superblock::find(self.0.disk.raw(), end, &self.0.unreadable).await {
             Ok(found) => found.note_spoilt(&mut findings),
@@ -157,33 +131,5 @@ impl Checker {
             Err(error) => findings.note(Problem::Superblock, Subject::Volume, error),
         }
         Ok(findings)
-    }
-}
-
-/// Collects the written mappings of a part of a file.
-struct Part<'a> {
-    superblock: &'a Superblock,
-    from: u64,
-    /// How many more blocks to take.
-    room: u64,
-    found: Vec<Mapping>,
-    next: Option<u64>,
-}
-
-impl Visitor for Part<'_> {
-    fn wants(&self, keys: &RangeInclusive<u64>) -> bool {
-        self.next.is_none() && *keys.end() >= self.from && CONTENT.contains(keys.start())
-    }
-
-    fn item(&mut self, key: u64, value: &[u8]) {
-        if self.wants(&(key..=key))
-            && let Ok(mapping @ Mapping { written: true, .. }) = Mapping::decode(key, value, self.superblock)
-        {
-            let start = mapping.index.max(self.from);
-            let end = mapping.end().min(start + self.room);
-            self.found.extend(mapping.clip(start, end));
-            self.room -= end - start;
-            self.next = (end < mapping.end()).then_some(end);
-        }
     }
 }

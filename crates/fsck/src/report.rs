@@ -6,6 +6,7 @@ use allmend_format::NodeId;
 use serde::Serialize;
 
 use crate::Findings;
+use crate::Problem;
 
 /// The outcome of a check.
 #[derive(Clone, Debug, Default, Serialize)]
@@ -86,6 +87,12 @@ impl fmt::Display for Report {
         }
         match (self.found.total(), &self.remaining) {
             (0, _) => write!(f, "the volume is clean"),
+            (found, left) if left.as_ref().unwrap_or(&self.found).counts.keys().eq([&Problem::BadData]) => {
+                write!(
+                    f,
+                    "problems found: {found}; no repair can mend data, so restore or delete the files that it is in"
+                )
+            }
             (found, None) => write!(f, "problems found: {found}; run again with --repair to mend them"),
             (found, Some(left)) if left.is_empty() => write!(f, "problems found: {found}; all are mended"),
             (found, Some(left)) => write!(

@@ -32,7 +32,7 @@ pub(crate) async fn write_what_is_safe(
     options: &Options,
     found: &mut Findings,
 ) -> Result<()> {
-    let Volume { disk, superblock, unreadable } = volume;
+    let Volume { disk, superblock, unreadable, .. } = volume;
     let mut salvages = Vec::new();
     for &slot in slots {
         let saved = salvage(disk.raw(), superblock, slot).await?;

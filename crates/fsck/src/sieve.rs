@@ -20,6 +20,7 @@ use rustc_hash::FxHashSet;
 
 use crate::Result;
 use crate::contents::{Contents, Item};
+use crate::data;
 use crate::fingerprint::{Cells, Residue, Sums};
 use crate::tree::{self, Visitor};
 use crate::volume::{Fetched, READS_IN_FLIGHT, Volume, expect, runs};
@@ -190,7 +191,7 @@ impl Sieve<'_> {
         let is_settled = inode.links != 0
             && inode.inner_quota.get().is_none()
             && ![Flag::Trimming, Flag::PreparedLink, Flag::Moving].into_iter().any(|flag| inode.has(flag));
-        if !is_kept && !is_stray && is_settled {
+        if !is_kept && !is_stray && is_settled && data::check_all(self.volume, &block).await?.is_empty() {
             if self.add_up(&block, Residue::ONE).await? {
                 self.state.borrow_mut().enter(&block);
                 return Ok(());
@@ -218,7 +219,7 @@ impl Sieve<'_> {
             Item::Node(addr) => claim(addr.into()),
             Item::Mapping(mapping) => claim(mapping.extent),
             Item::Entry(entry, _) => subdirectories += u64::from(entry.kind == FileKind::Directory),
-            Item::Bytes(..) => {}
+            Item::Bytes(..) | Item::Sums(_) => {}
         });
         tree::walk(self.volume, block, &mut contents).await?;
         let is_sound = contents.finish().is_empty();

@@ -40,16 +40,24 @@ pub(crate) fn expect(fetched: Fetched, kind: BlockKind, owner: impl Into<Owner>)
 }
 
 /// A disk, and the geometry of the volume on it.
+#[derive(Clone)]
 pub(crate) struct Volume {
     pub disk: RemappedDisk,
     pub superblock: Superblock,
     pub unreadable: Rc<Unreadable>,
+    /// Whether a walk also reads each file's data.
+    pub reads_data: bool,
 }
 
 impl Volume {
     /// It learns of the bad sectors at its first use.
     pub fn new(disk: &Disk, superblock: &Superblock, unreadable: Rc<Unreadable>) -> Self {
-        Self { disk: RemappedDisk::private(disk, superblock), superblock: superblock.clone(), unreadable }
+        Self {
+            disk: RemappedDisk::private(disk, superblock),
+            superblock: superblock.clone(),
+            unreadable,
+            reads_data: false,
+        }
     }
 
     /// The same volume after a replay, which may have met further bad sectors.

@@ -19,6 +19,7 @@ const METRICS: &[(&str, &str, &str)] = &[
     ("calls_total{call}", "/fuse/calls", "Requests from the kernel. What it answers from its caches is not seen."),
     ("calls_in_progress", "/fuse/unanswered", "Requests from the kernel that are not answered yet."),
     ("io_errors_total", "/fuse/io_errors", "Requests that failed with EIO, for a disk error or corrupt metadata."),
+    ("checksum_failures_total", "/fs/checksum_failures", "Reads that met data which fails its checksum."),
     ("scrub_findings_total", "/fs/scrub_findings", "Pieces of damage that scrubs on this node have found."),
     ("open_files", "/fs/open_files", "Files that are open on this node."),
     ("cached_inodes", "/fs/cached_inodes", "Inodes in this node's cache."),

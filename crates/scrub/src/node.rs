@@ -4,6 +4,7 @@
 //! waits for a scrub's reads. If that finds anything, the file may merely have changed. So it is read again while it is
 //! held still, and only what is found then counts.
 
+use std::ops::Range;
 use std::time::Duration;
 
 use allmend_env::{failpoint, sleep, timeout};
@@ -71,6 +72,7 @@ struct Scrub<'a> {
 struct Reading {
     findings: Vec<Findings>,
     marked_free: Option<Extent>,
+    unsummed: Vec<Range<u64>>,
     next_block: Option<u64>,
 }
 
@@ -153,7 +155,7 @@ impl Scrub<'_> {
             Ok(reading)
         };
         let Some((inode, reading)) = self.read_surely(inode, read).await? else { return Ok(None) };
-        let mut verdict = self.verdict(file, &reading);
+        let mut verdict = self.conclude(file, &reading).await?;
         if let Some(free) = reading.marked_free
             && self.is_marked_free(&inode, free).await?
         {
@@ -175,13 +177,21 @@ impl Scrub<'_> {
             },
         };
         let read = async |inode: &Block| self.read_data(inode, from, FURTHER_BLOCKS).await;
-        Ok(self.read_surely(inode, read).await?.map(|(_, it)| self.verdict(file, &it)).unwrap_or_default())
+        match self.read_surely(inode, read).await? {
+            Some((_, reading)) => self.conclude(file, &reading).await,
+            None => Ok(Verdict::default()),
+        }
     }
 
     async fn read_data(&self, inode: &Block, from: u64, blocks: u64) -> allmend_fsck::Result<Reading> {
         let data = self.checker.data(inode, from, blocks).await?;
         self.blocks_read.update(|count| count + data.blocks_read);
-        Ok(Reading { findings: vec![data.findings], marked_free: None, next_block: data.next })
+        Ok(Reading {
+            findings: vec![data.findings],
+            marked_free: None,
+            unsummed: data.unsummed,
+            next_block: data.next,
+        })
     }
 
     /// Has `read` read a file that was `inode` a moment ago, and unless it is clean, again at rest. Returns the inode that
@@ -263,10 +273,20 @@ impl Scrub<'_> {
         self.checker.superblock().await.map_err(failure)
     }
 
-    fn verdict(&self, file: FileId, reading: &Reading) -> Verdict {
+    /// Reports what `reading` has found. If that is nothing, the blocks that it found without checksums get them.
+    async fn conclude(&self, file: FileId, reading: &Reading) -> Result<Verdict> {
         let mut verdict = Verdict { next: reading.next_block.map(|it| Step::Data(file, it)), damage: vec![] };
         reading.findings.iter().for_each(|findings| self.report(&mut verdict, findings));
-        verdict
+        for blocks in reading.unsummed.iter().filter(|_| reading.is_clean() && reading.marked_free.is_none())
+        {
+            match self.fs.fill_in_sums(file, blocks.clone()).await {
+                Ok(blocks_read) => self.blocks_read.update(|count| count + blocks_read),
+                // Damage lies past what has been read, and a later step reports it.
+                Err(error) if error.is_damage() || matches!(error, Error::Stale) => break,
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(verdict)
     }
 
     fn report(&self, verdict: &mut Verdict, findings: &Findings) {

@@ -102,8 +102,8 @@ fn so_it_is_far_into_a_file_that_was_just_written() {
         write_file(&fs, fs.root(), "large", 20 << 20).await.unwrap();
         let Lookup::Found(large) = fs.lookup(fs.root(), b"large").await.unwrap() else { panic!() };
         assert!(scrub(&fs, large.file).await.tally.bytes > 20 << 20);
-        let inode = specimen.block(large.file.block());
-        let (key, value) = inode.node().item(inode.node().len() - 1);
+        let leaf = specimen.block(specimen.block(large.file.block()).node().child(0).addr());
+        let (key, value) = leaf.node().item(leaf.node().search((20 << 20) / 4096 - 1).unwrap());
         let last = Mapping::decode(key, value, specimen.superblock()).unwrap().extent;
         fail_reads(specimen, last.start + (last.blocks - 1));
         let walk = scrub(&fs, fs.root()).await;

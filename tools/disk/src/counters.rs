@@ -95,6 +95,8 @@ counters! {
     io_errors,
     /// Bits flipped in what a read returned.
     flipped_bits,
+    /// Writes that were acknowledged, and lost or misplaced.
+    stray_writes,
     /// Connections dropped between a command and its answer.
     lost_answers,
 }

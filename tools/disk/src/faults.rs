@@ -1,6 +1,6 @@
 //! The faults that can be asked for, and the seeded dice that decide where they strike.
 //!
-//! Save for I/O errors and flipped bits, each is something that a correct array may do.
+//! Save for I/O errors, flipped bits and stray writes, each is something that a correct array may do.
 
 use std::cell::RefCell;
 use std::num::NonZeroU16;
@@ -54,6 +54,8 @@ pub struct Faults {
     pub unmap_delay_ms: u32,
     /// Where reads and writes fail every time.
     pub bad_ranges: Vec<BadRange>,
+    /// Where writes are acknowledged, and land elsewhere or nowhere.
+    pub stray_ranges: Vec<StrayRange>,
     /// Reads that fail.
     pub read_error_rate: f64,
     /// Writes that fail, having perhaps landed in part.
@@ -158,6 +160,18 @@ pub struct BadRange {
     pub writes: bool,
 }
 
+/// A range whose writes go astray. That takes the whole of each command that touches it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct StrayRange {
+    /// Where it begins.
+    pub offset: u64,
+    /// How long it is.
+    pub bytes: u64,
+    /// Where such a write begins instead. Without this it is lost.
+    pub to: Option<u64>,
+}
+
 impl Default for Faults {
     /// Only tearing.
     fn default() -> Faults {
@@ -177,6 +191,7 @@ impl Default for Faults {
             slow_ranges: Vec::new(),
             unmap_delay_ms: 0,
             bad_ranges: Vec::new(),
+            stray_ranges: Vec::new(),
             read_error_rate: 0.0,
             write_error_rate: 0.0,
             flip_rate: 0.0,
@@ -282,6 +297,10 @@ impl Faults {
 
     pub(crate) fn is_bad(&self, range: &Range<u64>, fails: impl Fn(&BadRange) -> bool) -> bool {
         self.bad_ranges.iter().any(|bad| fails(bad) && overlaps(range, bad.offset, bad.bytes))
+    }
+
+    pub(crate) fn stray(&self, range: &Range<u64>) -> Option<&StrayRange> {
+        self.stray_ranges.iter().find(|stray| overlaps(range, stray.offset, stray.bytes))
     }
 
     /// Whether a disk that has been up this long is in one of its regular stalls.

@@ -37,7 +37,7 @@ mod target;
 
 pub use controller::ControllerState;
 pub use counters::{Counters, InitiatorReport, Report};
-pub use faults::{BadRange, Faults, SlowRange};
+pub use faults::{BadRange, Faults, SlowRange, StrayRange};
 pub use server::{Server, Settings};
 
 /// The name under which the disk is served, as LUN 0.

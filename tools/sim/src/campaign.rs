@@ -35,6 +35,7 @@ const REQUIRED: &[(u64, &str)] = &[
     (200, "a file was prefetched for a walk"),
     (200, "a stream was written behind"),
     (200, "a write touched a block that had been written behind"),
+    (200, "checksums were lifted for an overwrite"),
     (200, "a read was answered from the node's cache"),
     (200, "a directory's permissions were known without its owner"),
     (200, "a name was answered for by its file's lock"),

@@ -236,8 +236,9 @@ async fn check_volume(farm: &Farm, named_files: u64, is_full: bool) {
     // A heartbeat that is still on its way would pass for a living node's.
     sleep(Duration::from_millis(10)).await;
     let disk = farm.connect_in_calm("iqn.2027-01.sim:fsck").await;
-    let report =
-        allmend_fsck::check(&disk, Default::default()).await.unwrap_or_else(|error| panic!("fsck: {error}"));
+    let report = allmend_fsck::check(&disk, allmend_fsck::Options { data: true, ..Default::default() })
+        .await
+        .unwrap_or_else(|error| panic!("fsck: {error}"));
     assert!(report.is_clean(), "fsck: {report}");
     let usage = report.usage;
     let counts = named_files..=named_files + usage.orphans + u64::from(farm.scenario.has_quotas);

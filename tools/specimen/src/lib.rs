@@ -74,6 +74,11 @@ impl Specimen {
         allmend_fsck::check(&self.connect().await, Options::default()).await
     }
 
+    /// Runs `fsck --data`.
+    pub async fn check_data(&self) -> allmend_fsck::Result<Report> {
+        allmend_fsck::check(&self.connect().await, Options { data: true, ..Options::default() }).await
+    }
+
     /// Runs `fsck --repair`, and gives up as lost the sectors that the disk is now set to fail.
     pub async fn repair(&self) -> allmend_fsck::Result<Report> {
         let (bad, sector) = (self.disk.faults().bad_ranges, SECTOR_BYTES as u64);

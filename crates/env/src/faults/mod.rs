@@ -68,6 +68,8 @@ bugs! {
     CacheMissesCut = "cache-misses-cut",
     /// Map the blocks of a stream without waiting for the writes that were sent behind it.
     EarlyWriteTrusted = "early-write-trusted",
+    /// Overwrite blocks without waiting until their checksums are durably unknown.
+    OverwriteBeforeLift = "overwrite-before-lift",
     /// Give the kernel one inode for all the names of a file.
     OneInodeForTwoNames = "one-inode-for-two-names",
     /// Let the kernel keep a name, which another node can change.

@@ -32,11 +32,19 @@ impl Fs {
             return Err(crate::Error::Stale);
         }
         let was_in_use = self.locks.holds(Lock::File(file).key()).is_some();
+        self.settle_sums_durably(file).await;
         let at_rest = FileAtRest { fs: self, locked: self.shared(file).await?, was_in_use };
         if self.journal.holds(file.into()) {
             self.journal.write_home(file.into()).await?;
         }
         Ok(at_rest)
+    }
+
+    /// Gives up the lock of a file that was fetched for a scrub, unless a job has come to use it.
+    pub(crate) fn end_visit(&self, file: FileId) {
+        if self.inodes.borrow().get(&file).is_none_or(|inode| !inode.is_cached_above.get()) {
+            self.locks.forget(Lock::File(file).key());
+        }
     }
 
     /// Brings the header and the bitmaps of `group` to rest.
@@ -68,8 +76,8 @@ impl FileAtRest<'_> {
 
 impl Drop for FileAtRest<'_> {
     fn drop(&mut self) {
-        if !self.was_in_use && !self.locked.is_cached_above.get() {
-            self.fs.locks.forget(Lock::File(self.locked.id).key());
+        if !self.was_in_use {
+            self.fs.end_visit(self.locked.id);
         }
     }
 }

@@ -3,23 +3,66 @@
 use allmend_env::failpoint;
 use allmend_format::Extent;
 use allmend_format::item::Mapping;
+use allmend_format::sums::{Sum, Sums};
 use allmend_journal::Promise;
 use bytes::Bytes;
 use futures::future::join_all;
 
 use super::BLOCK;
-use crate::inode::Exclusive;
-use crate::{Fs, Result};
+use super::sums::first_mismatch;
+use crate::inode::{Exclusive, Shared};
+use crate::{Error, Fs, Lock, Result};
+
+/// A block that fails its checksum is read until it reads the same twice, in case the fault was on the way.
+const READS_MAX: u32 = 16;
 
 impl Fs {
     /// What the disk has for a written `mapping`. That is the file's if its lock has stayed and is not void.
-    pub(super) async fn read_blocks(&self, mapping: Mapping) -> Result<Bytes> {
+    ///
+    /// If it is not what the `sums` of a file of `size` bytes say, this gives the first block that differs, and its sum.
+    pub(super) async fn read_blocks(
+        &self,
+        mapping: Mapping,
+        sums: Sums,
+        size: u64,
+    ) -> Result<Result<Bytes, (u64, Sum)>> {
         failpoint("fs.read.before").await;
         let Extent { start, blocks } = mapping.extent;
         let bytes = self.disk.read_data(start.offset(), (blocks * BLOCK) as usize).await?;
+        let mismatch = first_mismatch(sums, bytes.clone(), size).await;
         self.cluster.lease().await?;
         failpoint("fs.read.arrived").await;
-        Ok(bytes)
+        Ok(mismatch.map_or(Ok(bytes), Err))
+    }
+
+    /// The same for a caller that has the lock, and is told of damage.
+    pub(super) async fn read_sound_blocks(
+        &self,
+        locked: &Shared,
+        mapping: Mapping,
+        sums: &Sums,
+    ) -> Result<Bytes> {
+        let (size, mut last) = (locked.fields().size.get(), (mapping.index, None));
+        for _ in 0..READS_MAX {
+            let mismatch =
+                match self.read_blocks(mapping, sums.over(mapping.index..mapping.end()), size).await? {
+                    Ok(bytes) => return Ok(bytes),
+                    Err(mismatch) => mismatch,
+                };
+            // If the lock has been lost, another node may have overwritten them.
+            self.expect_unfenced()?;
+            self.expect_not_void(locked.id)?;
+            if std::mem::replace(&mut last, mismatch) == mismatch {
+                break;
+            }
+        }
+        let (offset, block) = (last.0 * BLOCK, mapping.extent.start + (last.0 - mapping.index));
+        self.counters.checksum_failures.update(|count| count + 1);
+        tracing::error!(
+            "{} is damaged at offset {offset}: block {block} of the disk fails its checksum; restore the file, and see to the disk",
+            self.describe_lock(Lock::File(locked.id))
+        );
+        Err(Error::BadSum { offset })
     }
 
     /// Writes file data to the disk, durably. With a `promise`, it does so even if a thin disk is full.

@@ -54,6 +54,7 @@ impl Fs {
                 promise: None,
                 size,
                 modified: now(),
+                overwrites_to: 0,
                 blocks: 0,
                 new_blocks: 0,
             })

@@ -134,6 +134,7 @@ impl Fs {
         let (blocks, run_bytes) = (blocks_of(bytes), self.fetch_sizes().run);
         let mut mappings = Tree::of(self, locked).mappings(blocks.clone()).await?;
         mappings.retain(|mapping| mapping.written);
+        let (sums, size) = (self.expected_sums(locked, blocks.clone()).await?, locked.fields().size.get());
         let mut at = blocks.start * BLOCK;
         while let Some(gap) = { contents.lock().first_gap(at..blocks.end * BLOCK) } {
             let run = blocks_of(gap.start..gap.end.min((gap.start + 1).next_multiple_of(run_bytes)));
@@ -146,9 +147,9 @@ impl Fs {
                 place.fill(ZEROS.slice(..(at - gap.start) as usize));
                 continue;
             };
-            let fs = self.strong();
+            let (fs, sums) = (self.strong(), sums.over(stored.index..stored.end()));
             env::spawn(async move {
-                if let Ok(bytes) = fs.read_blocks(stored).await {
+                if let Ok(Ok(bytes)) = fs.read_blocks(stored, sums, size).await {
                     place.fill(bytes);
                 }
             });

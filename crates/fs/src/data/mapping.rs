@@ -88,12 +88,12 @@ impl<'a> Edit<'a> {
         Ok(Some(cut))
     }
 
-    /// Frees what is mapped of `blocks`, as far as one transaction goes. True if that was all.
+    /// Frees what is mapped of `blocks`, and drops their sums, as far as one transaction goes. True if that was all.
     pub async fn free_blocks(&mut self, blocks: Range<u64>) -> Result<bool> {
         while !self.is_full() {
             match self.unmap_next(blocks.clone()).await? {
                 Some(cut) => self.free(cut.extent),
-                None => return Ok(true),
+                None => return Box::pin(self.drop_sums(blocks)).await,
             }
         }
         Ok(false)

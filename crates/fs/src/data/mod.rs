@@ -22,6 +22,7 @@ mod resize;
 mod running;
 mod set_aside;
 mod size_notice;
+mod sums;
 mod write;
 mod write_back;
 mod write_behind;

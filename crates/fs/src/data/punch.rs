@@ -89,7 +89,10 @@ impl Fs {
     ) -> Result<()> {
         let mut has_edge = false;
         for edge in edges(&bytes) {
-            has_edge |= self.has_data(locked, edge).await?;
+            if self.has_data(locked, edge.clone()).await? {
+                edit.forget_sum(edge.start / BLOCK).await?;
+                has_edge = true;
+            }
         }
         let is_cleared = edit.clear_blocks(inner_blocks(&bytes), keeps_blocks).await?;
         let is_unfinished = has_edge || !is_cleared;
@@ -127,7 +130,11 @@ impl Fs {
                     };
                 }
             }
-            stored => stored?,
+            stored => {
+                for (block, data) in stored? {
+                    edit.add_sums(&self.start_summing(block.index, &data).await).await?;
+                }
+            }
         }
         edit.fields().hole = Hole::default();
         // If a crash brought the record back, it would hide a part of a later write.
@@ -142,7 +149,7 @@ impl Fs {
         match self.store_as_read(locked, edges(bytes).map(|edge| edge.start / BLOCK)).await {
             // That passes, and the hole may be what makes room.
             Err(Error::Disk(NoSpace)) => Ok(()),
-            stored => stored,
+            stored => stored.map(drop),
         }
     }
 
@@ -151,17 +158,21 @@ impl Fs {
     }
 
     /// Overwrites those of the `blocks` that are written with what they read as, and so stores the zeros that stand in
-    /// for some of their bytes.
-    async fn store_as_read(&self, locked: &Exclusive, blocks: impl IntoIterator<Item = u64>) -> Result<()> {
+    /// for some of their bytes. Returns them with that.
+    async fn store_as_read(
+        &self,
+        locked: &Exclusive,
+        blocks: impl IntoIterator<Item = u64>,
+    ) -> Result<Vec<(Mapping, Bytes)>> {
         let read = self.read_written(locked, blocks).await?;
         let writes =
-            Vec::from_iter(read.into_iter().map(|(block, data)| (block.extent.start.offset(), data)));
+            Vec::from_iter(read.iter().map(|(block, data)| (block.extent.start.offset(), data.clone())));
         if writes.is_empty() {
-            return Ok(());
+            return Ok(read);
         }
         // Otherwise a crash could leave the zeros and take back their cause.
         self.journal.durable(locked.last_change.get()).await?;
-        self.write_data(locked, &writes, None).await
+        self.write_data(locked, &writes, None).await.map(|()| read)
     }
 
     /// Like [`Fs::store_as_read`], one block at a time. Returns the first that the disk refuses, and what it reads as.
@@ -217,7 +228,7 @@ impl Edit<'_> {
             };
             let next = self.tree.scan_mappings(from, first_written).await?;
             let Some(mapping) = next.filter(|mapping| mapping.index < blocks.end && from < blocks.end) else {
-                return Ok(true);
+                return Box::pin(self.drop_sums(blocks)).await;
             };
             self.unwrite(mapping, blocks.clone()).await?;
             from = mapping.end();

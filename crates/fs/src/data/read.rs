@@ -193,8 +193,15 @@ impl Fs {
         } else {
             let written =
                 tree.mappings(blocks_of(stored.clone())).await?.into_iter().filter(|mapping| mapping.written);
+            let mut sums = self.expected_sums(locked, blocks_of(stored.clone())).await?;
+            if let Some(buffer) = &*locked.buffer.borrow() {
+                // Nobody sees what the disk has for these, so to overwrite a damaged block mends it at once.
+                sums.blocks()
+                    .filter(|block| buffer.has(*block))
+                    .for_each(|block| sums.forget(block..block + 1));
+            }
             let read = async |mapping: Mapping| {
-                self.read_blocks(mapping).await.map(|data| (mapping.index * BLOCK, data))
+                self.read_sound_blocks(locked, mapping, &sums).await.map(|data| (mapping.index * BLOCK, data))
             };
             let pieces = try_join_all(written.map(read)).await?;
             self.expect_not_void(locked.id)?;

@@ -52,6 +52,7 @@ impl Fs {
             let step = async |space: &Reservation| {
                 let locked = self.growable(handle.file(), space).await?;
                 self.write_back(&locked).await?;
+                self.settle_sums(&locked).await;
                 self.drop_privileges(&locked, caller, space).await?;
                 failpoint("fs.allocate.locked").await;
                 let growth = Growth::prepare(self, &locked, new_size.max(locked.size())).await?;
@@ -105,6 +106,7 @@ impl Fs {
             self.stage(locked, size, &Bytes::new(), space, false).await?;
             self.write_back(locked).await?;
         }
+        self.settle_sums(locked).await;
         let mut edit = Edit::new(self, locked, space);
         if locked.is_hole_cut_off_at(size) {
             env::reached("a truncate cut off an unfinished hole");
@@ -114,6 +116,9 @@ impl Fs {
             let bytes = edit.tree.inline_bytes().await?;
             edit.set_inline_bytes(&bytes[..size as usize]).await?;
         } else if size <= old_size && !edit.fields().has(Flag::Inline) {
+            if size < old_size {
+                Box::pin(self.cut_sum(&mut edit, locked, size)).await?;
+            }
             edit.fields().size = size.into();
             edit.trim().await?;
         }
@@ -183,9 +188,11 @@ impl Fs {
         if size > 0 {
             self.expect_room_on_disk()?;
             let claim = space.claim_run(1, None)?;
-            self.write_new(locked, claim.extent(), self.read_stored(locked, 0..BLOCK).await?).await?;
+            let data = self.read_stored(locked, 0..BLOCK).await?;
+            self.write_new(locked, claim.extent(), data.clone()).await?;
             edit.map(Mapping { index: 0, extent: claim.extent(), written: true }).await?;
             edit.take(claim);
+            edit.add_sums(&self.start_summing(0, &data).await).await?;
         }
         self.commit([edit]).await.map(drop)
     }

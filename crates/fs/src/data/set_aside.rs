@@ -14,10 +14,11 @@ use std::ops::{ControlFlow, Range};
 
 use allmend_format::Extent;
 use allmend_format::inode::{FileKind, Flag};
-use allmend_format::item::{CONTENT, Mapping};
+use allmend_format::item::{CONTENT, Mapping, SUMS};
 use allmend_format::node::{Node, item_bytes};
 use bytes::Bytes;
 
+use super::sums::MAPPINGS_ROOM_BYTES;
 use super::write::split_blocks;
 use super::write_back::Order;
 use super::{BLOCK, blocks_of};
@@ -42,6 +43,10 @@ const SPARE_BYTES: usize = 4 * MAPPING_BYTES;
 impl Edit<'_> {
     /// How much `leaf` must have left when it has taken an item.
     pub fn spare_bytes(&self, leaf: Node<'_>, key: u64, value: &[u8]) -> usize {
+        if SUMS.contains(&key) {
+            let has_mappings = leaf.items(0).next().is_some_and(|(first, _)| CONTENT.contains(&first));
+            return if has_mappings { MAPPINGS_ROOM_BYTES } else { 0 };
+        }
         let (fields, superblock) = (self.tree.root.inode(), &self.tree.cache.superblock);
         let past_size = blocks_of(0..fields.size.get()).end..=*CONTENT.end();
         let is_set_aside = |(key, value): (u64, &[u8])| {
@@ -83,6 +88,7 @@ impl Fs {
         }
         allmend_env::reached("a full volume took a write into space set aside");
         self.write_back(locked).await?;
+        self.settle_sums(locked).await;
         // The write may fail after it has overwritten something, and then no node may keep its old pages.
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space);

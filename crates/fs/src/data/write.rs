@@ -49,7 +49,7 @@ impl Fs {
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
             let locked = match self.growable(handle.file(), space).await {
-                Err(error @ (Error::Disk(_) | Error::NoSpace)) if !is_last => {
+                Err(error @ (Error::Disk(_) | Error::BadSum { .. } | Error::NoSpace)) if !is_last => {
                     Box::pin(self.past_its_hole(handle.file(), at)).await?.ok_or(error)?
                 }
                 locked => locked?,
@@ -284,6 +284,10 @@ impl Fs {
         self.change_buffer(locked, |buffer| {
             old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
             buffer.adopt(offset, data, self.buffered.stride_blocks.div_ceil(4));
+            let stored = locked.fields().size.get();
+            if offset < stored {
+                buffer.overwrites_to = buffer.overwrites_to.max(stored.min(offset + data.len() as u64));
+            }
             (buffer.size, buffer.modified) = (buffer.size.max(offset + data.len() as u64), now());
         });
         Ok(())

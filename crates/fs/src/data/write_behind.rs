@@ -14,7 +14,7 @@ use std::rc::Rc;
 use allmend_env::{self as env, failpoint, reached};
 use futures::future::join_all;
 
-use super::write_back::place;
+use super::write_back::{overwritten, place};
 use super::{BLOCK, blocks_of};
 use crate::inode::tree::Tree;
 use crate::inode::{Early, Exclusive, Piece};
@@ -26,6 +26,9 @@ const LEAD_STRIDES: usize = 4;
 
 /// How many strides of a file lie together on the disk, even beside other streams.
 const EXTENT_STRIDES: u64 = 4;
+
+/// How many strides ahead a stream that overwrites lifts checksums, so that few of its writes wait for a commit.
+const LIFTED_STRIDES: u64 = 32;
 
 impl Fs {
     /// Follows a write of `bytes`. If they complete a stride, this sends it, and waits until the disk has nearly caught up.
@@ -51,6 +54,10 @@ impl Fs {
         let tree = Tree::of(self, locked);
         let (mapped, stored_goal) =
             (tree.mappings(blocks.clone()).await?, tree.goal_for(blocks.start).await?);
+        let (overwrites_to, is_long) =
+            locked.buffer.borrow().as_ref().map_or((0, false), |it| (it.overwrites_to, !it.early.is_empty()));
+        let ahead = if is_long { LIFTED_STRIDES * self.buffered.stride_blocks } else { 0 };
+        self.lift_sums(locked, &overwritten(mapped.iter().copied(), overwrites_to), ahead).await?;
         let mut buffer = locked.buffer.borrow_mut();
         let buffer = buffer.as_mut().expect("the file has stayed locked");
         let before = buffer.early.last().filter(|early| early.end.0 == blocks.start);
@@ -65,7 +72,7 @@ impl Fs {
             goal = claim(extent_end - blocks.start, goal).map(|trial| trial.extent().start);
         }
         let (mut pieces, data) = (Vec::new(), buffer.freeze(blocks.clone()));
-        place(&buffer.space, blocks.start, data, mapped, goal, &mut pieces)?;
+        place(self, &buffer.space, blocks.start, data, mapped, goal, &mut pieces)?;
         let new_bytes = pieces.iter().filter(|it| !it.mapping.written).map(|it| it.data.len() as u64).sum();
         let promise = buffer.promise.as_mut().map(|promise| promise.split_off(new_bytes));
         let writes: Vec<_> = pieces.iter().map(Piece::write).collect();

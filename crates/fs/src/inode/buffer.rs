@@ -78,6 +78,8 @@ pub(crate) struct Buffer {
     /// The size that the file will have.
     pub size: u64,
     pub modified: Time,
+    /// Up to where it changes bytes that the file had. A block past that is at most appended to.
+    pub overwrites_to: u64,
     /// How many blocks it holds.
     pub blocks: u64,
     /// How many of them have no place on the disk yet.

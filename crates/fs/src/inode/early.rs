@@ -4,8 +4,10 @@ use std::cell::{Cell, RefCell};
 
 use allmend_format::BlockAddr;
 use allmend_format::item::Mapping;
+use allmend_format::sums::Sums;
 use allmend_journal::Promise;
 use bytes::Bytes;
+use futures::future::LocalBoxFuture;
 use tokio::sync::Notify;
 
 use crate::space::Claim;
@@ -15,6 +17,8 @@ pub(crate) struct Piece {
     /// `written` says whether the blocks are already mapped as such.
     pub mapping: Mapping,
     pub data: Bytes,
+    /// The checksums of that, on which another thread may be working.
+    pub sums: LocalBoxFuture<'static, Sums>,
     /// The blocks, if the file did not have them before.
     pub claim: Option<Claim>,
 }

@@ -95,15 +95,27 @@ impl<'a> Tree<'a> {
 
     /// Brings the leaves from `key` on into the cache, side by side, for a scan that will be long.
     pub async fn read_ahead(&self, key: u64) -> Result<()> {
+        self.read_leaves(key, false).await
+    }
+
+    /// The same, but only if the leaf of `key` has to be read anyway. So a scan in many steps waits once for each batch.
+    pub async fn read_ahead_on_miss(&self, key: u64) -> Result<()> {
+        if self.root.node().level() == 0 { Ok(()) } else { Box::pin(self.read_leaves(key, true)).await }
+    }
+
+    async fn read_leaves(&self, key: u64, only_on_miss: bool) -> Result<()> {
         let mut branch = self.root.clone();
         while branch.node().level() > 1 {
             branch = self.child(&branch, branch.node().route(key)).await?;
         }
         let node = branch.node();
-        if node.level() == 1 {
-            let missing = (node.route(key)..node.len())
-                .take(READ_AHEAD_NODES)
-                .filter(|index| self.cache.cached_node(node.child(*index), branch.owner()).is_none());
+        let is_missing = |index: &usize| {
+            let child = node.child(*index);
+            self.changed.iter().all(|changed| changed.addr() != child.addr())
+                && self.cache.cached_node(child, branch.owner()).is_none()
+        };
+        if node.level() == 1 && (!only_on_miss || is_missing(&node.route(key))) {
+            let missing = (node.route(key)..node.len()).take(READ_AHEAD_NODES).filter(is_missing);
             // A failure is left for the scan to meet, if it gets that far.
             join_all(missing.map(|index| self.child(&branch, index))).await;
         }
@@ -161,7 +173,7 @@ impl Edit<'_> {
         Ok(())
     }
 
-    /// Gives the item at `key` a value of the same length and a key that is no higher, with no item
+    /// Gives the item at `key` a value that is no longer and a key that is no higher, with no item
     /// between the two. Unlike an insertion, this never needs space.
     pub async fn rewrite(&mut self, key: u64, lower_key: u64, value: &[u8]) -> Result<()> {
         let Path { mut branches, leaf: mut block } = self.tree.path(key).await?;
@@ -169,8 +181,13 @@ impl Edit<'_> {
         if index > 0 && block.node().item(index - 1).0 >= lower_key {
             return Err(Error::corrupt(block.addr(), Damage::Malformed("its items overlap")));
         }
-        block.node_mut().remove(index);
-        block.node_mut().insert(index, lower_key, value);
+        if lower_key == key && block.node().item(index).1.len() == value.len() {
+            // The journal then gets only the bytes that differ.
+            block.node_mut().value_mut(index).copy_from_slice(value);
+        } else {
+            block.node_mut().remove(index);
+            block.node_mut().insert(index, lower_key, value);
+        }
         while let Some((mut parent, index)) = branches.pop() {
             if index > 0 && parent.node().item(index - 1).0 >= block.node().item(0).0 {
                 return Err(Error::corrupt(block.addr(), Damage::Malformed("its items overlap")));

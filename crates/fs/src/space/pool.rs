@@ -270,6 +270,11 @@ impl Reservation {
         Ok(())
     }
 
+    /// The same for blocks that the caller can do without, so that nobody goes to find them. False if the pool is short.
+    pub fn try_ensure(&self, blocks: u64) -> bool {
+        blocks <= self.blocks.get() + self.pool.spare_blocks() && self.ensure(blocks).is_ok()
+    }
+
     /// Brings it as near to `blocks` as the pool allows.
     pub(super) fn approach(&self, blocks: u64) {
         self.resize(blocks.min(self.blocks.get() + self.pool.spare_blocks()));

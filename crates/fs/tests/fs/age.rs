@@ -51,7 +51,7 @@ fn extents(rig: &Rig, key: SealKey, addr: BlockAddr) -> usize {
     let block = Block::verify(&rig.disk.peek(addr.offset(), BLOCK_BYTES), key, addr).unwrap();
     let node = block.node();
     match node.level() {
-        0 => node.len(),
+        0 => node.items(0).filter(|(key, _)| allmend_format::item::CONTENT.contains(key)).count(),
         _ => (0..node.len()).map(|index| extents(rig, key, node.child(index).addr())).sum(),
     }
 }

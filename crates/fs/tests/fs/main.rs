@@ -34,6 +34,7 @@ mod slow_leave;
 mod snapshots;
 mod space;
 mod successors;
+mod sums;
 mod thin;
 mod thin_and_full;
 mod thin_storm;

@@ -320,6 +320,8 @@ fn recover_behind_refused_writes(writes: usize) {
         rig.disk.set_faults(Faults { write_cache_us: 500, ..Faults::default() });
         fill(rig, &nodes[0]).await;
         nodes[0].run(async |fs| fs.sync().await.unwrap()).await;
+        // That commit may have used some of the reserve, and left a little of it over.
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
         // They stand for refused data. Whether one stays in the cache is a matter of chance.
         let refused_writes = async move |fs: &Fs| {
             for offset in (63 << 30..).step_by(4096).take(writes) {

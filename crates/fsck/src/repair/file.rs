@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use allmend_format::inode::{FileKind, Flag, Inode, SIZE_MAX};
 use allmend_format::item::{CONTENT, DirEntry, Mapping, NAME_BYTES_MAX};
 use allmend_format::node::{Child, item_bytes};
+use allmend_format::sums::Sums;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId};
 use rustc_hash::FxHashSet;
 use zerocopy::IntoBytes;
@@ -49,6 +50,10 @@ pub(super) async fn rebuild(
     let flaws = contents.finish();
     let of_tree = [Problem::BadBlock, Problem::TreeOrder, Problem::TreeVersion, Problem::BadItem];
     draft.changed |= of_tree.iter().any(|problem| flaws.has(*problem));
+    if flaws.has(Problem::TreeVersion) {
+        // They may be older than the data, and would then fail bytes that are right.
+        draft.sums.clear();
+    }
 
     for entry in std::mem::take(&mut draft.unfiled).into_iter().chain(additions) {
         draft.file_entry(entry);
@@ -75,9 +80,10 @@ struct Draft<'a> {
     volume: &'a Volume,
     survey: &'a Survey,
     number: FileNumber,
-    /// All but the mappings.
+    /// All but the mappings and the checksums.
     items: BTreeMap<u64, Vec<u8>>,
     mappings: Vec<Mapping>,
+    sums: Vec<Sums>,
     unfiled: Vec<NewEntry>,
     subdirectories: FxHashSet<FileNumber>,
     nodes: u64,
@@ -87,14 +93,26 @@ struct Draft<'a> {
 
 impl<'a> Draft<'a> {
     fn new(volume: &'a Volume, survey: &'a Survey, number: FileNumber) -> Self {
-        let (items, mappings, unfiled, subdirectories) = Default::default();
-        Self { volume, survey, number, items, mappings, unfiled, subdirectories, nodes: 0, changed: false }
+        let (items, mappings, sums, unfiled, subdirectories) = Default::default();
+        Self {
+            volume,
+            survey,
+            number,
+            items,
+            mappings,
+            sums,
+            unfiled,
+            subdirectories,
+            nodes: 0,
+            changed: false,
+        }
     }
 
     fn keep(&mut self, item: Item<'_>) {
         match item {
             Item::Node(_) => self.nodes += 1,
             Item::Mapping(mapping) => self.mappings.push(mapping),
+            Item::Sums(sums) => self.sums.push(sums),
             Item::Bytes(key, value) => drop(self.items.insert(key, value.to_vec())),
             Item::Entry(entry, Some(key))
                 if self.survey.census.superseded.contains(&(self.number, key, entry.file)) =>
@@ -196,7 +214,7 @@ impl<'a> Draft<'a> {
 
     /// Fills `to` from the blocks at `source`, and maps it. False if the disk cannot read them all.
     async fn copy_run(&mut self, source: BlockAddr, to: Mapping) -> Result<bool> {
-        // File data has no checksum, so only a second read shows that the first was not garbled.
+        // These may be another file's bytes, which no checksum here fits. So only a second read shows that the first was not garbled.
         let first =
             self.volume.read(source.offset(), to.extent.blocks as usize * BLOCK_BYTES, |_| true).await?;
         let read = self.volume.read(source.offset(), first.bytes.len(), |bytes| bytes == first.bytes).await?;
@@ -245,6 +263,10 @@ impl<'a> Draft<'a> {
             written.fold(0, |end, mapping| if mapping.index == end { mapping.end() } else { end });
         let mut size = inode.size.get();
         if written_end > size.div_ceil(BLOCK_BYTES as u64) && !inode.has(Flag::Trimming) {
+            // The sum of the last block left out what lay past the old size.
+            let last = size / BLOCK_BYTES as u64;
+            self.changed |= !self.sums.is_empty();
+            self.sums.iter_mut().for_each(|sums| sums.forget(last..u64::MAX));
             size = SIZE_MAX.min(written_end * BLOCK_BYTES as u64);
         }
         if solid_end < size.div_ceil(BLOCK_BYTES as u64) {
@@ -256,6 +278,8 @@ impl<'a> Draft<'a> {
     /// Packs the items into new nodes, level by level, until what is left fits in `inode`.
     fn build_tree(&mut self, inode: &mut Block, allocator: &mut Allocator<'_>) -> Option<Vec<Block>> {
         self.items.extend(self.mappings.iter().map(|mapping| (mapping.key(), mapping.encode().to_vec())));
+        let sums = self.sums.iter().filter_map(Sums::trimmed);
+        self.items.extend(sums.map(|sums| (Sums::key(sums.blocks().start), sums.encode())));
         let mut items: Vec<_> = std::mem::take(&mut self.items).into_iter().collect();
         let mut nodes: Vec<Block> = Vec::new();
         for level in 0.. {

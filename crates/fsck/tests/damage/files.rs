@@ -89,7 +89,12 @@ fn items_that_make_no_sense_are_dropped() {
     for (path, key) in
         [("/frames/second", 99), ("/docs/pipe", 0), ("/docs/note", 7), ("/docs", *XATTRS.start())]
     {
-        let plant = |s: &Specimen| s.edit(s.inode(path), |block| block.node_mut().push(key, b"nonsense"));
+        let plant = |s: &Specimen| {
+            s.edit(s.inode(path), |block| {
+                let index = block.node().search(key).unwrap_err();
+                block.node_mut().insert(index, key, b"nonsense");
+            })
+        };
         assert_unchanged(&mended(&[BadItem], plant));
     }
 }

@@ -13,8 +13,16 @@ fn first_mapping(specimen: &Specimen, path: &str) -> Mapping {
     Mapping::decode(key, value, specimen.superblock()).unwrap()
 }
 
-/// Makes the first mapping of `path` begin at `start`.
+/// Makes the first mapping of `path` begin at `start`. The file loses its checksums, so that what it then has can be read.
 pub fn remap(specimen: &Specimen, path: &str, start: BlockAddr) {
+    remap_with_sums(specimen, path, start);
+    specimen.edit(specimen.inode(path), |block| {
+        let index = block.node().search(allmend_format::sums::Sums::key(0)).unwrap();
+        block.node_mut().remove(index);
+    });
+}
+
+fn remap_with_sums(specimen: &Specimen, path: &str, start: BlockAddr) {
     let mut mapping = first_mapping(specimen, path);
     mapping.extent.start = start;
     specimen
@@ -70,6 +78,27 @@ fn two_files_that_share_blocks_each_get_their_own() {
     assert_eq!(changes(&tree), ["/frames/first"]);
     let shared = &original()["/frames/second"].bytes[4096..];
     assert_eq!(tree["/frames/first"].bytes, shared[..original()["/frames/first"].bytes.len()]);
+}
+
+#[test]
+fn checksums_tell_which_of_them_has_got_the_others_bytes() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        remap_with_sums(specimen, "/frames/first", data_of(specimen, "/frames/second") + 1);
+        assert!(specimen.repair().await.unwrap().is_sound());
+        let fs = specimen.mount().await.unwrap();
+        let read = async |path| fs.read(&fs.open(specimen.file(path)).await.unwrap().0, 0, 1 << 20).await;
+        assert!(matches!(read("/frames/first").await, Err(allmend_fs::Error::BadSum { offset: 0 })));
+        assert_eq!(read("/frames/second").await.unwrap(), original()["/frames/second"].bytes);
+    });
+}
+
+#[test]
+fn the_checksums_of_blocks_that_are_not_written_are_dropped() {
+    let stale = allmend_format::sums::Sums::of(1000, b"gone", u64::MAX);
+    let key = allmend_format::sums::Sums::key(1000);
+    assert_unchanged(&mended(&[BadItem], |s| {
+        s.edit(s.inode("/frames/second"), |block| block.node_mut().push(key, &stale.encode()));
+    }));
 }
 
 #[test]

@@ -73,7 +73,14 @@ impl Task {
             return Err(Sense::WRITE_ERROR.into());
         }
         let (delay, dice) = (self.delay(&range), &self.session.dice);
-        if self.faults.torn_writes
+        if let Some(stray) = self.faults.stray(&range) {
+            self.hold(delay).await?;
+            if let Some(to) = stray.to.and_then(|to| self.range(to / SECTOR, data.len() as u64 / SECTOR).ok())
+            {
+                self.change_medium(|| self.medium().write(to.start, data, Depth::Store))?;
+            }
+            self.tally().stray_writes.add(1);
+        } else if self.faults.torn_writes
             && data.len() > SECTOR_BYTES
             && (!delay.is_zero() || dice.chance(SPLIT_RATE))
         {

@@ -62,7 +62,9 @@ impl Client {
                 return None;
             }
             // A node that has lost its locks may find anything in its blocks, but must not say so.
-            Err(error @ (Error::Disk(_) | Error::Corrupt { .. })) => panic!("{what:?} failed: {error}"),
+            Err(error @ (Error::Disk(_) | Error::Corrupt { .. } | Error::BadSum { .. })) => {
+                panic!("{what:?} failed: {error}")
+            }
             Err(Error::NoSpace) => {
                 reached("a call was told that the volume is full");
                 let free = farm.budget.surely_free_blocks(refunded_blocks);

@@ -1,0 +1,49 @@
+//! Computing sums: at once for a few blocks, and on other threads for many.
+
+use allmend_env::threads::Crew;
+use allmend_format::Feature;
+use allmend_format::sums::{Sum, Sums};
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::{Either, LocalBoxFuture, ready};
+use tokio::sync::oneshot;
+
+use crate::Fs;
+use crate::data::BLOCK;
+
+/// Fewer bytes take less time to sum than to hand over.
+const HANDED_BYTES_MIN: usize = 512 << 10;
+
+static SUMMERS: Crew = Crew::new("sum", 4);
+
+/// Begins `work` on so many `bytes` now.
+fn start<T: Send + 'static>(
+    bytes: usize,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    if bytes < HANDED_BYTES_MIN {
+        return Either::Left(ready(work()));
+    }
+    let (done, outcome) = oneshot::channel();
+    SUMMERS.run(move || _ = done.send(work()));
+    Either::Right(outcome.map(|outcome| outcome.expect("a crew runs every job")))
+}
+
+impl Fs {
+    /// Begins to sum `data`, which is whole blocks from `index` on, with zeros past the file's size.
+    pub(in crate::data) fn start_summing(&self, index: u64, data: &Bytes) -> LocalBoxFuture<'static, Sums> {
+        if !self.cluster.has_feature(Feature::Checksums) {
+            return ready(Sums::unknown(index..index + data.len() as u64 / BLOCK)).boxed_local();
+        }
+        let data = data.clone();
+        start(data.len(), move || Sums::of(index, &data, u64::MAX)).boxed_local()
+    }
+}
+
+/// The first of [`Sums::mismatches`].
+pub(in crate::data) async fn first_mismatch(expected: Sums, data: Bytes, size: u64) -> Option<(u64, Sum)> {
+    if !expected.knows_any(expected.blocks()) {
+        return None;
+    }
+    start(data.len(), move || expected.mismatches(&data, size).next()).await
+}

@@ -1,0 +1,20 @@
+//! Checksums of data. Whatever a crash interrupts, each is right or unknown.
+//!
+//! | A block is | Its sum |
+//! |---|---|
+//! | written for the first time | is committed once the data is durable, with the mapping or after it |
+//! | overwritten | is durably unknown first, and then *held* in memory for a while (`held`) |
+//! | appended to | changes with the size. The bytes under the old size stay, however the write is torn |
+//! | cut by a truncate | changes with the size |
+//! | at the edge of a hole | is unknown while the hole is unfinished |
+//! | freed, or made unwritten | is dropped before the file stops trimming or its hole is finished |
+//!
+//! Every node keeps these rules for the sums that it finds. It makes new ones only once the feature is active.
+
+mod compute;
+mod fill;
+mod held;
+mod items;
+
+pub(super) use compute::first_mismatch;
+pub(super) use items::MAPPINGS_ROOM_BYTES;

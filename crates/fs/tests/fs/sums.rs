@@ -1,0 +1,372 @@
+//! Checksums of data: whatever the disk does to a closed file is noticed, and nothing that a crash does.
+//!
+//! `ALLMEND_SEEDS=5000` tries more crashes.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_disk::{Faults, StrayRange};
+use allmend_env::{random, sleep};
+use allmend_format::{Feature, Features};
+use allmend_fs::{Allocate, Error, FileId, Fs, Handle, Plan, SetAttr, WriteAt};
+use allmend_fsck::{Options, Problem};
+use allmend_scrub::{Walk, take_step};
+
+use crate::rig::*;
+use crate::upgrades::set_features;
+
+const BLOCK: u64 = 4096;
+const VOLUME_BYTES: u64 = 256 * MIB;
+
+/// Where on the disk the block of a file lies that begins with `bytes`.
+fn locate(rig: &Rig, bytes: &[u8]) -> u64 {
+    let mut found =
+        (0..VOLUME_BYTES).step_by(BLOCK as usize).filter(|at| rig.disk.peek(*at, 512)[..64] == bytes[..64]);
+    found.next().expect("the disk has the block")
+}
+
+fn flip(rig: &Rig, offset: u64) {
+    rig.disk.poke(offset, &[rig.disk.peek(offset, 1)[0] ^ 4]);
+}
+
+async fn truncate(fs: &Fs, file: FileId, size: u64) -> allmend_fs::Result<()> {
+    fs.setattr(file, SetAttr { size: Some(size), ..SetAttr::default() }).await.map(drop)
+}
+
+/// The offsets of the blocks that `read` refuses.
+async fn refused(node: &Node, file: FileId) -> Vec<u64> {
+    let read = node.run(async move |fs| {
+        let ((handle, attr), mut refused) = (fs.open(file).await.unwrap(), Vec::new());
+        for at in (0..attr.size).step_by(BLOCK as usize) {
+            if let Err(error) = fs.read(&handle, at, BLOCK as usize).await {
+                assert!(
+                    matches!(error, Error::BadSum { offset } if offset == at) && error.errno() == libc::EIO
+                );
+                refused.push(at);
+            }
+        }
+        refused
+    });
+    read.await
+}
+
+/// The paths that a scrub names.
+async fn scrub(node: &Node) -> Vec<String> {
+    let walk = node.run(async |fs| {
+        let mut walk = Walk::default();
+        while let Some(step) = walk.next_step() {
+            walk.advance(take_step(fs, fs.root(), step).await.unwrap());
+        }
+        walk
+    });
+    let damage = walk.await.damage.into_iter().inspect(|it| assert_eq!(it.problem, Problem::BadData));
+    let mut paths = Vec::from_iter(damage.map(|it| it.path.unwrap()));
+    paths.sort();
+    paths.dedup();
+    paths
+}
+
+/// Each way in which a block can get its bytes.
+#[derive(Clone, Copy, Debug)]
+enum Change {
+    Write(u64, u64),
+    Truncate(u64),
+    Allocate(Allocate, u64, u64),
+}
+
+impl Change {
+    async fn make(self, fs: &Fs, handle: &Handle) -> allmend_fs::Result<()> {
+        match self {
+            Self::Write(offset, bytes) => {
+                for (at, piece) in
+                    (offset..).step_by(MIB as usize).zip(noise(random(), bytes).chunks(MIB as usize))
+                {
+                    fs.write(handle, WriteAt::Offset(at), piece).await?;
+                }
+                Ok(())
+            }
+            Self::Truncate(size) => truncate(fs, handle.file(), size).await,
+            Self::Allocate(how, offset, bytes) => fs.allocate(handle, how, offset, bytes).await,
+        }
+    }
+}
+
+#[test]
+fn a_flipped_bit_fails_its_block_and_no_other_however_that_got_its_bytes() {
+    let (reserve, zero) = (Allocate::Reserve { keep_size: false }, Allocate::Zero { keep_size: false });
+    // The file's first size, what is then done to it, and the block that is damaged.
+    let cases: [(u64, &[Change], u64); _] = [
+        (70_000, &[], 17),
+        (9 * MIB, &[], 2000),
+        (70_000, &[Change::Write(5000, 100)], 1),
+        (70_000, &[Change::Write(5000, 100), Change::Write(9000, 100)], 9),
+        (9 * MIB, &[Change::Write(0, 5 * MIB)], 700),
+        (9 * MIB, &[Change::Write(0, 5 * MIB)], 2000),
+        (5000, &[Change::Write(5000, 100)], 1),
+        (3000, &[Change::Write(3000, 3000)], 0),
+        (5000, &[Change::Write(3 * MIB, 100)], 768),
+        (70_000, &[Change::Truncate(9000)], 2),
+        (5000, &[Change::Truncate(90_000)], 1),
+        (3000, &[Change::Allocate(reserve, 0, MIB)], 0),
+        (0, &[Change::Allocate(reserve, 0, MIB), Change::Write(8192, 100)], 2),
+        (70_000, &[Change::Allocate(Allocate::Punch, 5000, 30_000)], 1),
+        (70_000, &[Change::Allocate(zero, 5000, 90_000)], 1),
+        (70_000, &[Change::Write(0, 100), Change::Truncate(60_000)], 0),
+    ];
+    for (size, changes, block) in cases {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let (writer, reader, to_make) = (rig.mount().await, rig.mount().await, changes.to_vec());
+            let write = writer.run(async move |fs| {
+                let file = put(fs, fs.root(), "frame", &noise(1, size)).await.unwrap();
+                let handle = fs.open(file).await.unwrap().0;
+                for change in to_make {
+                    change.make(fs, &handle).await.unwrap();
+                    fs.fsync(&handle).await.unwrap();
+                }
+                fs.flush(&handle).await.unwrap();
+                (file, fs.read(&handle, block * BLOCK, 64).await.unwrap())
+            });
+            let (file, bytes) = write.await;
+            // A close is all that it takes.
+            rig.kill(&writer);
+            flip(rig, locate(rig, &bytes) + 70);
+            assert_eq!(refused(&reader, file).await, [block * BLOCK], "{changes:?}");
+            assert_eq!(scrub(&reader).await, ["/frame"], "{changes:?}");
+        });
+    }
+}
+
+#[test]
+fn a_lost_write_fails_its_file_and_a_misplaced_one_its_victim_too() {
+    for (is_overwrite, is_misplaced) in [(false, false), (false, true), (true, false), (true, true)] {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let (writer, reader) = (rig.mount().await, rig.mount().await);
+            let make = |name, seed| {
+                writer.run(async move |fs| put(fs, fs.root(), name, &noise(seed, 4 * BLOCK)).await.unwrap())
+            };
+            let (victim, frame) = (make("victim", 1).await, make("frame", 2).await);
+            let at = if is_overwrite { 2 * BLOCK } else { 4 * BLOCK };
+            let (offset, to) =
+                (locate(rig, &noise(2, 64)) + at, is_misplaced.then(|| locate(rig, &noise(1, 64)) + BLOCK));
+            rig.disk.set_faults(Faults {
+                stray_ranges: vec![StrayRange { offset, bytes: BLOCK, to }],
+                ..Faults::default()
+            });
+            let write = writer.run(async move |fs| {
+                let handle = fs.open(frame).await.unwrap().0;
+                Change::Write(at, BLOCK).make(fs, &handle).await.unwrap();
+                fs.flush(&handle).await.unwrap();
+            });
+            write.await;
+            assert_eq!(rig.disk.counters().stray_writes, 1);
+            assert_eq!(refused(&reader, frame).await, [at]);
+            assert_eq!(refused(&reader, victim).await, [BLOCK][..is_misplaced.into()]);
+            let paths = &["/frame", "/victim"][..1 + usize::from(is_misplaced)];
+            assert_eq!(scrub(&reader).await, paths);
+
+            rig.unmount(&writer).await;
+            rig.unmount(&reader).await;
+            for repair in [false, true, false] {
+                let options = Options { data: true, repair, ..Options::default() };
+                let report = allmend_fsck::check(&connect(&rig.disk).await, options).await.unwrap();
+                let mut named =
+                    Vec::from_iter(report.found.described.iter().map(|it| it.path.as_ref().unwrap()));
+                named.sort();
+                assert!(named == paths && !report.is_sound(), "{report}");
+            }
+        });
+    }
+}
+
+#[test]
+fn only_an_overwrite_of_all_of_a_damaged_block_gives_it_a_new_sum() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        let (node, data) = (rig.mount().await, noise(1, 3 * BLOCK - 100));
+        let stored = data.clone();
+        let file = node.run(async move |fs| put(fs, fs.root(), "frame", &stored).await.unwrap()).await;
+        flip(rig, locate(rig, &data[2 * BLOCK as usize..]) + 70);
+        let change = node.run(async move |fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            for change in [
+                Change::Write(9000, 10),
+                Change::Write(3 * BLOCK - 100, 10),
+                Change::Truncate(MIB),
+                Change::Allocate(Allocate::Punch, 9000, 10),
+            ] {
+                assert!(matches!(change.make(fs, &handle).await, Err(Error::BadSum { .. })), "{change:?}");
+            }
+            // These lift its sum along with their own, and cut it.
+            for change in [Change::Write(0, 10), Change::Write(BLOCK, 10), Change::Truncate(9000)] {
+                change.make(fs, &handle).await.unwrap();
+                fs.fsync(&handle).await.unwrap();
+                assert!(fs.read(&handle, 0, 9000).await.is_err(), "{change:?}");
+            }
+            handle
+        });
+        let handle = change.await;
+        assert_eq!([scrub(&node).await, scrub(&node).await], [["/frame"], ["/frame"]]);
+        let mend = node.run(async move |fs| {
+            Change::Write(2 * BLOCK, BLOCK).make(fs, &handle).await.unwrap();
+            assert_eq!(contents(fs, file).await.len() as u64, 3 * BLOCK);
+            fs.flush(&handle).await.unwrap();
+        });
+        mend.await;
+        assert_eq!((refused(&node, file).await, scrub(&node).await), (vec![], vec![]));
+    });
+}
+
+#[test]
+fn a_bit_that_flips_on_the_way_costs_only_another_read() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        let node = rig.mount().await;
+        let file = node.run(async |fs| put(fs, fs.root(), "frame", &noise(1, 2 * MIB)).await.unwrap()).await;
+        rig.disk.set_faults(Faults { flip_rate: 0.5, ..Faults::default() });
+        let read = node.run(async move |fs| {
+            let (handle, data) = (fs.open(file).await.unwrap().0, noise(1, 2 * MIB));
+            for (number, piece) in data.chunks(1 << 16).enumerate().rev() {
+                assert!(fs.read(&handle, (number as u64) << 16, piece.len()).await.unwrap() == piece);
+            }
+        });
+        read.await;
+        rig.disk.set_faults(Faults::default());
+        assert!(rig.disk.counters().flipped_bits > 10);
+    });
+}
+
+#[test]
+fn a_scrub_gives_sums_to_the_files_that_are_older_than_the_feature() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        set_features(rig, Features::default());
+        let (node, other, size) = (rig.mount().await, rig.mount().await, 9 * MIB + 100);
+        let file = node.run(async move |fs| put(fs, fs.root(), "old", &noise(1, size)).await.unwrap()).await;
+        let offsets = [0, 5 * MIB, 9 * MIB];
+        let places = offsets.map(|at| locate(rig, &noise(1, size)[at as usize..]) + 70);
+        scrub(&other).await;
+        places.iter().for_each(|at| flip(rig, *at));
+        assert_eq!(refused(&node, file).await, [0_u64; 0], "no sum is made without the feature");
+        places.iter().for_each(|at| flip(rig, *at));
+
+        node.run(async |fs| fs.enable_features(&[Feature::Checksums]).await.unwrap()).await;
+        assert_eq!(scrub(&other).await, [""; 0]);
+        places.iter().for_each(|at| flip(rig, *at));
+        assert_eq!(refused(&node, file).await, offsets);
+    });
+}
+
+#[test]
+fn a_database_waits_for_one_more_commit_only_at_first_and_its_sums_come_back() {
+    for ending in ["idles", "hands over", "unmounts"] {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let (writer, reader) = (rig.mount().await, rig.mount().await);
+            let write = writer.run(async |fs| {
+                let file = put(fs, fs.root(), "table", &noise(1, 100 * BLOCK)).await.unwrap();
+                let handle = fs.open(file).await.unwrap().0;
+                sleep(Duration::from_secs(1)).await;
+                let before = fs.stats().journal.commits;
+                for page in 0..100 {
+                    fs.write(&handle, WriteAt::Offset(page * BLOCK), &noise(2 + page, BLOCK)).await.unwrap();
+                    fs.fsync(&handle).await.unwrap();
+                }
+                assert_eq!(fs.stats().journal.commits - before, 102);
+                handle
+            });
+            let handle = write.await;
+            match ending {
+                "idles" => {
+                    sleep(Duration::from_secs(3)).await;
+                    rig.kill(&writer);
+                }
+                "unmounts" => rig.unmount(&writer).await,
+                _ => {}
+            }
+            flip(rig, locate(rig, &noise(52, 64)) + 70);
+            assert_eq!(refused(&reader, handle.file()).await, [50 * BLOCK], "{ending}");
+            // It belongs to a node that may be dead.
+            std::mem::forget(handle);
+        });
+    }
+}
+
+/// Files of many items and several leaves, which the simulator's small ones never have.
+#[test]
+fn no_crash_makes_a_sum_wrong() {
+    for seed in 0..std::env::var("ALLMEND_SEEDS").map_or(12, |seeds| seeds.parse().unwrap()) {
+        println!("seed {seed}");
+        let plan = Plan { slots: Some(4), journal_bytes: Some([4 * MIB, 16 * MIB][seed as usize % 2]) };
+        on_planned_volume(seed, plan, 4 * VOLUME_BYTES, async |rig| {
+            let reader = rig.mount().await;
+            let file = reader
+                .run(async |fs| put(fs, fs.root(), "cache", &noise(1, 5 * MIB + 7)).await.unwrap())
+                .await;
+            rig.disk.set_faults(Faults::nasty());
+            for _ in 0..6 {
+                let (writer, has_begun) = (rig.mount().await, Rc::new(tokio::sync::Notify::new()));
+                let begins = has_begun.clone();
+                writer.run(async move |fs| {
+                    let (handle, mut last) = (fs.open(file).await.unwrap().0, 0);
+                    begins.notify_one();
+                    loop {
+                        let change = any_change(fs.getattr(file).await.unwrap().size, &mut last);
+                        change.make(fs, &handle).await.unwrap();
+                        match random() % 8 {
+                            0 => fs.flush(&handle).await.unwrap(),
+                            1 | 2 => fs.fsync(&handle).await.unwrap(),
+                            // This writes back, and waits for no commit.
+                            3 | 4 => _ = fs.seek(&handle, allmend_fs::Seek::Hole, 0).await,
+                            _ => _ = fs.read(&handle, last, 20_000).await.unwrap(),
+                        }
+                    }
+                });
+                has_begun.notified().await;
+                let read = || reader.run(async move |fs| drop(contents(fs, file).await));
+                sleep(Duration::from_micros(random() % 60_000)).await;
+                let meanwhile = random().is_multiple_of(3).then(read);
+                sleep(Duration::from_micros(random() % 4000)).await;
+                rig.kill(&writer);
+                futures::future::join_all(meanwhile.into_iter().chain([read()])).await;
+                assert_eq!(scrub(&reader).await, [""; 0]);
+            }
+        });
+    }
+}
+
+/// A change at the end of a file of `size` bytes, near the `last` one, or anywhere.
+fn any_change(size: u64, last: &mut u64) -> Change {
+    let near = |offset: u64| (offset + random() % 6000).saturating_sub(3000);
+    let offset = [size, near(size), near(*last), random() % (6 * MIB)][random() as usize % 4] % (8 * MIB);
+    let bytes = 1 + random() % [100, 100, 20_000, 20_000, 20_000, 4 * MIB][random() as usize % 6];
+    let keep_size = random().is_multiple_of(2);
+    *last = offset;
+    match random() % 16 {
+        0 => Change::Truncate(offset),
+        1 => Change::Allocate(Allocate::Punch, offset, bytes),
+        2 => Change::Allocate(Allocate::Zero { keep_size }, offset, bytes),
+        3 => Change::Allocate(Allocate::Reserve { keep_size }, offset, bytes),
+        _ => Change::Write(offset, bytes),
+    }
+}
+
+#[test]
+fn a_file_gives_back_the_space_of_its_sums_in_as_many_steps_as_that_takes() {
+    for change in [Change::Truncate(0), Change::Allocate(Allocate::Punch, 0, 1 << 40)] {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let node = rig.mount().await;
+            let cut = node.run(async move |fs| {
+                let handle = create(fs, fs.root(), "sparse").await.unwrap();
+                // The last block of one item and the first of the next, so that each takes a quarter of a leaf.
+                for item in 1..1500 {
+                    Change::Write((item * allmend_format::sums::ITEM_BLOCKS - 1) * BLOCK, 2 * BLOCK)
+                        .make(fs, &handle)
+                        .await
+                        .unwrap();
+                }
+                fs.flush(&handle).await.unwrap();
+                assert!(fs.getattr(handle.file()).await.unwrap().blocks > 3370);
+                change.make(fs, &handle).await.unwrap();
+                sleep(Duration::from_secs(5)).await;
+                assert_eq!(fs.getattr(handle.file()).await.unwrap().blocks, 0);
+            });
+            cut.await;
+        });
+    }
+}

@@ -1,0 +1,141 @@
+//! Reading a file's data, and holding it against its checksums. Nothing can mend what this finds.
+
+use std::ops::{Range, RangeInclusive};
+
+use allmend_format::item::{CONTENT, Mapping};
+use allmend_format::sums::Sums;
+use allmend_format::{BLOCK_BYTES, Block, Superblock};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::contents::Layout;
+use crate::tree::{self, Visitor};
+use crate::volume::{Volume, pieces};
+use crate::{Findings, Problem, Result};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+
+/// How much of a file a check of all of it takes at a time, and in how many reads at once.
+const PART_BLOCKS: u64 = 16 * 1024;
+const PART_READS_IN_FLIGHT: usize = 8;
+
+/// What the reading of a part of a file's data has shown.
+#[derive(Default)]
+pub struct Data {
+    /// What is wrong with it.
+    pub findings: Findings,
+    /// Stretches of the file's blocks in which some have no checksum.
+    pub unsummed: Vec<Range<u64>>,
+    /// The block of the file at which to go on, if there is more.
+    pub next: Option<u64>,
+    /// How many blocks were read.
+    pub blocks_read: u64,
+}
+
+/// What is wrong with all the data of a file, if the check of `volume` is to read that.
+pub(crate) async fn check_all(volume: &Volume, inode: &Block) -> Result<Findings> {
+    let (mut findings, mut next) = (Findings::default(), volume.reads_data.then_some(0));
+    while let Some(from) = next {
+        let data = Box::pin(check_part(volume, inode, from, PART_BLOCKS, PART_READS_IN_FLIGHT)).await?;
+        findings.absorb(data.findings);
+        next = data.next;
+    }
+    Ok(findings)
+}
+
+/// Reads up to `blocks` of the written blocks of a file, from its block number `from` on.
+pub(crate) async fn check_part(
+    volume: &Volume,
+    inode: &Block,
+    from: u64,
+    blocks: u64,
+    reads_in_flight: usize,
+) -> Result<Data> {
+    if Layout::of(inode.inode()) != Layout::Mappings {
+        return Ok(Data::default());
+    }
+    let mut part = Part { superblock: &volume.superblock, from, room: blocks, found: vec![], next: None };
+    tree::walk(volume, inode, &mut part).await?;
+    let mut expected = Expected(part.found.iter().map(|it| Sums::unknown(it.index..it.end())).collect());
+    tree::walk(volume, inode, &mut expected).await?;
+
+    let (file, size) = (inode.owner().as_file(), inode.inode().size.get());
+    let read = async |(piece, sums): (&Mapping, &Sums)| {
+        let (offset, mut findings) = (piece.extent.start.offset(), Findings::default());
+        let is_sound = |bytes: &[u8]| sums.mismatches(bytes, size).next().is_none();
+        let stretch = volume.read(offset, (piece.extent.blocks * BLOCK) as usize, is_sound).await?;
+        if let [first, ..] = stretch.unreadable[..] {
+            let (sectors, at) = (stretch.unreadable.len(), piece.index * BLOCK + (first - offset));
+            let detail = format_args!("the disk cannot read {sectors} of its sectors, from byte {at} on");
+            findings.note(Problem::BadData, file, detail);
+        } else if let bad @ [(first, _), ..] = &Vec::from_iter(sums.mismatches(&stretch.bytes, size))[..] {
+            let (count, at) = (bad.len(), first * BLOCK);
+            let detail = format_args!("the checksum fails for {count} of its blocks, from byte {at} on");
+            findings.note(Problem::BadData, file, detail);
+        }
+        Result::<_>::Ok(findings)
+    };
+    let reads = stream::iter(part.found.iter().zip(&expected.0)).map(read);
+    let mut data = Data { next: part.next, blocks_read: blocks - part.room, ..Data::default() };
+    for findings in reads.buffered(reads_in_flight).try_collect::<Vec<_>>().await? {
+        data.findings.absorb(findings);
+    }
+    for blocks in expected.0.iter().filter(|sums| !sums.knows_all()).map(Sums::blocks) {
+        match data.unsummed.last_mut().filter(|last| last.end == blocks.start) {
+            Some(last) => last.end = blocks.end,
+            None => data.unsummed.push(blocks),
+        }
+    }
+    Ok(data)
+}
+
+/// Collects the written blocks of a part of a file, in the pieces that one read each should cover.
+struct Part<'a> {
+    superblock: &'a Superblock,
+    from: u64,
+    /// How many more blocks to take.
+    room: u64,
+    found: Vec<Mapping>,
+    next: Option<u64>,
+}
+
+impl Visitor for Part<'_> {
+    fn wants(&self, keys: &RangeInclusive<u64>) -> bool {
+        self.next.is_none() && *keys.end() >= self.from && CONTENT.contains(keys.start())
+    }
+
+    fn item(&mut self, key: u64, value: &[u8]) {
+        if self.wants(&(key..=key))
+            && let Ok(mapping @ Mapping { written: true, .. }) = Mapping::decode(key, value, self.superblock)
+        {
+            let start = mapping.index.max(self.from);
+            let end = mapping.end().min(start + self.room);
+            for extent in mapping.clip(start, end).into_iter().flat_map(|it| pieces(it.extent)) {
+                let index = mapping.index + (extent.start.0 - mapping.extent.start.0);
+                self.found.push(Mapping { index, extent, ..mapping });
+            }
+            (self.from, self.room) = (end, self.room - (end - start));
+            self.next = (end < mapping.end()).then_some(end);
+        }
+    }
+}
+
+/// Fills in the sums of some stretches of a file, which are in order.
+struct Expected(Vec<Sums>);
+
+impl Visitor for Expected {
+    fn wants(&self, keys: &RangeInclusive<u64>) -> bool {
+        self.0.first().zip(self.0.last()).is_some_and(|(first, last)| {
+            let wanted = Sums::keys(&(first.blocks().start..last.blocks().end));
+            keys.start() <= wanted.end() && wanted.start() <= keys.end()
+        })
+    }
+
+    fn item(&mut self, key: u64, value: &[u8]) {
+        if let Ok(stored) = Sums::decode(key, value) {
+            let first = self.0.partition_point(|sums| sums.blocks().end <= stored.blocks().start);
+            let concerned =
+                self.0[first..].iter_mut().take_while(|it| it.blocks().start < stored.blocks().end);
+            concerned.for_each(|sums| sums.set(&stored));
+        }
+    }
+}
