@@ -12,3 +12,4 @@ mod posix;
 mod recovery;
 mod rejoining;
 mod rights;
+mod workstations;

@@ -147,12 +147,10 @@ fn a_file_handle_from_another_mount_never_opens_another_file() {
 
 #[test]
 fn a_file_handle_opens_its_file_on_another_mount() {
-    allmend_env::known_bug("file-handles-do-not-last", "the handle is stale", || {
-        let farm = Farm::new(2);
-        let file = File::create_new(farm.path(0, "file")).unwrap();
-        let (own, opened) = (file.metadata().unwrap().ino(), open_by_handle(&file, &farm.path(1, "")));
-        drop(file);
-        farm.finish();
-        assert_eq!(opened, Ok(own), "the handle is stale");
-    });
+    let farm = Farm::new(2);
+    let file = File::create_new(farm.path(0, "file")).unwrap();
+    let (own, opened) = (file.metadata().unwrap().ino(), open_by_handle(&file, &farm.path(1, "")));
+    drop(file);
+    farm.finish();
+    assert_eq!(opened, Ok(own), "the handle is stale");
 }

@@ -4,7 +4,7 @@
 
 mod jobs;
 mod names;
-mod rig;
+pub mod rig;
 mod supervisor;
 mod survivors;
 mod timed;

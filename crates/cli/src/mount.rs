@@ -65,6 +65,13 @@ pub struct Args {
     // is too slow. See `journal/decisions/rejoining.md`.
     #[arg(long, requires = "rejoin")]
     lazy_names: bool,
+    /// With --rejoin, on a node that runs NFS-Ganesha or Samba: kill a process that may have lost something, instead of
+    /// failing its calls. Its clients then wait for the server to start again, and repeat what was not saved.
+    // It turns errors for all clients into a pause, at the cost of a look into `/proc` for each open and each change. Off,
+    // since it stops one process and lets the rest of its script go on. Turn it on for a gateway that runs no jobs. See
+    // `journal/decisions/gateways.md`.
+    #[arg(long, requires = "rejoin", conflicts_with = "lazy_names")]
+    export: bool,
     /// What logs and `allmend status` call this node. It goes back to its old slot if it can. [default: the host's name]
     #[arg(long)]
     name: Option<String>,
@@ -182,7 +189,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         allmend_env::critical_path::enable();
     }
     allmend_env::block_on(async {
-        let care = Care { confirm_within: args.confirm_within, confirms_names: !args.lazy_names };
+        let care = Care {
+            confirm_within: args.confirm_within,
+            confirms_names: !args.lazy_names,
+            kills_losers: args.export,
+        };
         let link = if args.rejoin { Some(Rc::new(Link::open(care).await?)) } else { None };
         match link.clone().zip(link.as_ref().and_then(|link| link.volume())) {
             Some((link, volume)) => args.succeed(link, volume).await,

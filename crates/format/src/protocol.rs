@@ -32,6 +32,9 @@ impl Protocols {
     /// The first in which a node keeps another's advisory locks and pins for that one's successor.
     pub const TRUSTS: u16 = 10;
 
+    /// The first in which a node says which inode its journal has for a block.
+    pub const FILE_HANDLES: u16 = 11;
+
     /// The first in which one node adds up for all how full the volume is.
     pub const TREASURERS: u16 = 10;
 

@@ -162,6 +162,7 @@ impl Fs {
         self.serve_writers_of_programs();
         self.serve_moves();
         self.serve_freed_files();
+        self.serve_file_handles();
         let guard = self.take_lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));
         self.open_quotas().await?;

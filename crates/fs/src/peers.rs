@@ -73,6 +73,9 @@ pub const CHOWN_NOTICE: Channel = Channel(62);
 /// How was this file when it was freed?
 pub const FREED: Channel = Channel(54);
 
+/// Whose inode has your journal for this block?
+pub const JOURNALED_INODE: Channel = Channel(205);
+
 /// Is one of your programs running from this file?
 pub const RUNS: Channel = Channel(59);
 

@@ -26,7 +26,7 @@ const REQUIRED: u64 = feature::ASYNC_READ
     | feature::POSIX_ACL
     | feature::MAX_PAGES
     | feature::HANDLE_KILLPRIV_V2;
-const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::CACHE_SYMLINKS;
+const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::CACHE_SYMLINKS | feature::EXPORT_SUPPORT;
 const WANTED: u64 = IN_OLDEST_KERNEL
     | feature::INIT_EXT
     | feature::HAS_EXPIRE_ONLY
@@ -42,6 +42,8 @@ const SEGMENTS_MAX: u16 = 1024;
 /// How the kernel differs from Linux 5.14.
 #[derive(Clone, Copy, Debug)]
 pub struct Features {
+    /// Whether it asks for the file of a handle. It does not on a mount that an earlier release has begun.
+    pub asks_for_handles: bool,
     /// Whether a notification can end a dentry's timeout without dropping it.
     pub expires_dentries: bool,
     /// Whether a descriptor that bypasses the page cache can be mapped shared.
@@ -64,6 +66,7 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
     let (answer, features, minor) = agree(&mut request, oldest_kernel, pages)?;
     kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
     Ok(Features {
+        asks_for_handles: features & feature::EXPORT_SUPPORT != 0,
         expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
         drops_after_write_back: minor >= 44,

@@ -27,6 +27,9 @@ pub const OPEN_MAX: usize = 1 << 22;
 /// Keeps the watchdog informed of something until it is dropped.
 pub type Posted = Box<dyn std::any::Any>;
 
+/// Gives the generation of an inode, unless that has been forgotten.
+pub type Generations = Box<dyn Fn(NodeId) -> Option<u32>>;
+
 /// All that the adapter can do to a kernel, or learn from it. A simulation puts a model behind this.
 pub trait Kernel {
     /// Answers the request with this number. Its sender acts on the answer when it next runs.
@@ -168,6 +171,14 @@ pub trait Kernel {
     fn is_changing_owner(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
+
+    /// The same for an `open_by_handle_at`.
+    fn is_opening_handle(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
+    /// Says where to find the generation of an inode, without which the node's own calls cannot open its file handle.
+    fn learn_generations(&self, _of: Generations) {}
 
     /// Whether `thread`, which is waiting for a reply, is seen to be in a `listxattr`.
     fn is_listing_xattrs(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {

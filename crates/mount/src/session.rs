@@ -128,7 +128,6 @@ impl Session {
             device.clone(),
             features,
         );
-        adapter.scatter_ids();
         if let Some((link, watchdog)) = link.as_ref().zip(watchdog.as_ref().ok()) {
             let gate = watchdog.gate.iter().map(|gate| gate.0.as_fd());
             let descriptors = Vec::from_iter([device.as_fd()].into_iter().chain(gate));

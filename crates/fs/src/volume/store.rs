@@ -18,7 +18,7 @@ use crate::{Error, Result};
 
 /// A block that fails its checksum is read until it reads the same twice, in case the fault was on
 /// the way. One that keeps changing for this long has been freed, and is being written as data.
-const READS_MAX: u32 = 16;
+pub(crate) const READS_MAX: u32 = 16;
 
 /// Two blocks this close together are cheaper to read with what lies between them than in two commands.
 const GAP_BLOCKS: u64 = 6;

@@ -8,7 +8,8 @@
 //! A watch keeps an inode but not its dentry, so the kernel can forget the parent. The inode is then an *orphan*, and
 //! is found under its name in whichever inode that directory has next.
 //!
-//! Node ids are never reused, so a request can never reach a file that took a deleted one's block.
+//! A node id keeps its file until the kernel has forgotten it (`ids`), so a request can never reach a file that took a deleted
+//! one's block.
 
 use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -16,7 +17,7 @@ use std::rc::{Rc, Weak};
 
 use allmend_env::{Bug, planted};
 use allmend_format::FileId;
-use allmend_fs::{Handle, Presence};
+use allmend_fs::{FileHandles, Handle, Presence};
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 
@@ -24,11 +25,13 @@ use super::absences::Absences;
 use super::attributes::Attributes;
 use super::exposure::Exposure;
 use super::gates::Gate;
+use super::ids::Ids;
 use super::names::{Names, Trust};
 use super::pages::{Filled, Pages};
 use super::receipts::Receipts;
 use super::size::Size;
 use crate::protocol::abi::{Attr, NodeId};
+use crate::protocol::reply::{Entry, Timeout};
 use crate::tables::Tables;
 use crate::tables::inodes::InodeRecord;
 
@@ -38,6 +41,9 @@ pub type Name = (NodeId, Bytes);
 /// One of the kernel's inodes.
 pub struct Inode {
     pub id: NodeId,
+    pub generation: u32,
+    /// How many inodes were made before it.
+    rank: u64,
     pub file: Rc<File>,
     pub attributes: Attributes,
     pub size: Size,
@@ -55,6 +61,8 @@ pub struct Inode {
     pub(super) last_parent: Cell<NodeId>,
     /// Whether it was made for one call alone, after which the kernel may take it for dead.
     pub is_private: Cell<bool>,
+    /// Whether it was made for a file handle, and has yet to get a name.
+    pub is_anonymous: Cell<bool>,
     /// Its file, if the kernel has gone on using it after removing its name.
     pub kept: RefCell<Option<Handle>>,
     /// The directories that had that name before it, and that the kernel may still be using under it.
@@ -83,7 +91,7 @@ struct Directory {
 /// What all the inodes of one file share.
 pub struct File {
     pub id: FileId,
-    /// By id, so oldest first. A user decides how many there are.
+    /// By rank, so oldest first. A user decides how many there are.
     inodes: RefCell<BTreeMap<u64, Weak<Inode>>>,
     /// The replies that must take effect before the kernel is told anything newer about its size.
     pub receipts: Receipts,
@@ -99,6 +107,11 @@ pub struct File {
 }
 
 impl Inode {
+    /// A reply that names it. The dentry gets no timeout.
+    pub fn entry(&self, attributes: (Attr, Timeout)) -> Entry {
+        Entry::new(self.id, self.generation, attributes)
+    }
+
     pub fn is_forgotten(&self) -> bool {
         self.lookups.get() == 0
     }
@@ -197,32 +210,33 @@ pub struct Inodes {
     parents: FxHashMap<NodeId, Parent>,
     /// By directory, its forgotten inodes in which orphans have their names.
     lost_parents: FxHashMap<FileId, Vec<NodeId>>,
+    /// By file, the anonymous inode that its next new name will get. Directories get theirs by being followed.
+    anonymous: FxHashMap<FileId, NodeId>,
+    pub ids: Ids,
+    /// The last rank, which is also the last id where those are counted.
     last_id: u64,
     tables: Option<Rc<Tables>>,
 }
 
 impl Inodes {
-    pub fn new(root: FileId) -> Self {
-        let mut inodes = Self::default();
-        assert_eq!(inodes.add(root, Attributes::new(Attr::default())).id, NodeId::ROOT);
+    pub fn new(root: FileId, handles: Option<FileHandles>) -> Self {
+        let mut inodes = Self { ids: Ids::new(handles), ..Self::default() };
+        inodes.insert(NodeId::ROOT, root, Attributes::new(Attr::default()), None);
         inodes
     }
 
-    /// Goes on with ids that no other mount is likely to have used. The kernel makes file handles of them, which
-    /// programs and NFS clients keep, and may bring to another mount.
-    pub fn scatter_ids(&mut self) {
-        self.last_id += allmend_env::random() >> 1;
-    }
-
-    /// Gives each further inode a record in `tables`, and an id after `last_id`.
+    /// Gives each further inode a record in `tables`, and if ids are counted one after `last_id`.
     pub fn keep_in(&mut self, tables: Rc<Tables>, last_id: u64) {
-        (self.tables, self.last_id) = (Some(tables), last_id.max(self.last_id));
+        self.tables = Some(tables);
+        if self.ids.are_counted() {
+            self.last_id = last_id.max(self.last_id);
+        }
     }
 
     /// All of them, oldest first.
     pub fn all(&self) -> Vec<Rc<Inode>> {
         let mut all = Vec::from_iter(self.by_id.values().cloned());
-        all.sort_by_cached_key(|inode| inode.id.0);
+        all.sort_by_cached_key(|inode| inode.rank);
         all
     }
 
@@ -268,10 +282,51 @@ impl Inodes {
         Some(orphan)
     }
 
+    /// Gives `name`, if it has no inode of `file` yet, to an anonymous one. So the name leads to the handle that is in use.
+    pub fn name_anonymous(&mut self, name: &Name, file: FileId) {
+        if self.anonymous.contains_key(&file)
+            && self.find(name, file).is_none()
+            && let Some(inode) = self.anonymous.remove(&file).and_then(|id| self.get(id))
+        {
+            self.displace(name.clone(), inode);
+        }
+    }
+
     /// Makes an inode for a reply, which is counted. It has no name yet.
     pub fn add(&mut self, file: FileId, attributes: Attributes) -> Rc<Inode> {
-        self.last_id += 1;
-        let id = NodeId(self.last_id);
+        let id = match self.ids.are_counted() {
+            true => NodeId(self.last_id + 1),
+            false => {
+                let aliases = self.files.get(&file).map_or(0, |file| file.inodes.borrow().len());
+                self.ids.choose(file, aliases, |id| self.by_id.contains_key(&id))
+            }
+        };
+        self.add_as(id, file, attributes)
+    }
+
+    /// The inode for a reply that gives `file` without a name, which is counted. `None` if the `wanted` id is not to be had.
+    pub fn for_handle(
+        &mut self,
+        wanted: Option<NodeId>,
+        file: FileId,
+        attributes: Attributes,
+    ) -> Option<Rc<Inode>> {
+        if let Some(known) = wanted.and_then(|id| self.get(id)) {
+            return Some(known).filter(|it| it.file.id == file).inspect(|it| self.repeat(it));
+        }
+        let inode = match wanted {
+            Some(id) if self.tables.as_ref().is_some_and(|it| !self.ids.reclaim(it, id)) => return None,
+            Some(id) => self.add_as(id, file, attributes),
+            None => self.add(file, attributes),
+        };
+        inode.is_anonymous.set(true);
+        if !file.is_directory() {
+            self.anonymous.entry(file).or_insert(inode.id);
+        }
+        Some(inode)
+    }
+
+    fn add_as(&mut self, id: NodeId, file: FileId, attributes: Attributes) -> Rc<Inode> {
         let record = self.tables.as_ref().map(|tables| tables.add_inode(id, file, &attributes.told()));
         self.insert(id, file, attributes, record)
     }
@@ -302,8 +357,16 @@ impl Inodes {
                 presence,
             })
         };
+        self.last_id += 1;
+        // The orphans of the last inode with this id have their names in this one.
+        if let Some(dir) = self.parents.get_mut(&node).and_then(|parent| parent.was.take()) {
+            self.drop_lost_parent(dir, node);
+        }
         let inode = Rc::new(Inode {
             id: node,
+            generation: self.ids.generation(node, id),
+            rank: self.last_id,
+            is_anonymous: Cell::default(),
             file: self.files.entry(id).or_insert_with(new_file).clone(),
             size: Size::new(attributes.told().size),
             attributes,
@@ -325,7 +388,7 @@ impl Inodes {
             lookups: Cell::new(record.map_or(1, InodeRecord::lookups)),
             record,
         });
-        inode.file.inodes.borrow_mut().insert(inode.id.0, Rc::downgrade(&inode));
+        inode.file.inodes.borrow_mut().insert(inode.rank, Rc::downgrade(&inode));
         self.by_id.insert(inode.id, inode.clone());
         inode
     }
@@ -339,6 +402,7 @@ impl Inodes {
 
     pub fn give_name(&mut self, name: Name, inode: Rc<Inode>) {
         self.take_name(&name);
+        inode.is_anonymous.set(false);
         inode.last_parent.set(name.0);
         inode.record.inspect(|record| record.set_name(name.0, &name.1));
         inode.names.borrow_mut().push(name.clone());
@@ -397,13 +461,17 @@ impl Inodes {
         if parent.names == 0
             && let Some(Parent { was: Some(dir), .. }) = self.parents.remove(&name.0)
         {
-            let lost = self.lost_parents.entry(dir).or_default();
-            lost.retain(|other| *other != name.0);
-            if lost.is_empty() {
-                self.lost_parents.remove(&dir);
-            }
+            self.drop_lost_parent(dir, name.0);
         }
         Some(inode)
+    }
+
+    fn drop_lost_parent(&mut self, dir: FileId, parent: NodeId) {
+        let lost = self.lost_parents.entry(dir).or_default();
+        lost.retain(|other| *other != parent);
+        if lost.is_empty() {
+            self.lost_parents.remove(&dir);
+        }
     }
 
     /// Follows the kernel, which moves the dentries that it has looked up. If another node had put other files
@@ -419,13 +487,21 @@ impl Inodes {
 
     /// Returns the inode if that was the last that the kernel knew of it.
     pub(super) fn forget(&mut self, id: NodeId, lookups: u64) -> Option<Rc<Inode>> {
+        self.tables.iter().for_each(|tables| self.ids.forget_disowned(tables, id, lookups));
         let inode = self.get(id).filter(|_| id != NodeId::ROOT)?;
         inode.lookups.update(|count| count.saturating_sub(lookups));
         if !inode.is_forgotten() {
             inode.record.inspect(|record| record.set_lookups(inode.lookups.get()));
             return None;
         }
-        self.tables.as_ref().zip(inode.record).inspect(|(tables, record)| tables.remove_inode(*record));
+        match self.tables.as_ref().zip(inode.record) {
+            Some((_, record)) if record.is_disowned() => self.ids.disown(record),
+            Some((tables, record)) => tables.remove_inode(record),
+            None => {}
+        }
+        if inode.is_anonymous.get() && self.anonymous.get(&inode.file.id) == Some(&id) {
+            self.anonymous.remove(&inode.file.id);
+        }
         for name in inode.names.borrow().iter() {
             self.unlist(name);
         }
@@ -434,11 +510,14 @@ impl Inodes {
             self.lost_parents.entry(inode.file.id).or_default().push(id);
         }
         let mut aliases = inode.file.inodes.borrow_mut();
-        aliases.remove(&id.0);
+        aliases.remove(&inode.rank);
         if aliases.is_empty() {
             self.files.remove(&inode.file.id);
         }
-        self.by_id.remove(&id)
+        drop(aliases);
+        self.by_id.remove(&id);
+        self.ids.retire(&inode);
+        Some(inode)
     }
 
     /// The names last used on the way from the root to `file`.

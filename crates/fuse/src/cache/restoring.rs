@@ -4,12 +4,14 @@
 
 use std::rc::Rc;
 
-use allmend_env::Pace;
+use allmend_env::{Pace, spawn};
 
 use super::inodes::Inode;
+use super::pages::WHOLE_FILE;
 use super::{Attributes, Cache};
 use crate::kernel::LAST_SIZE;
 use crate::protocol::abi::NodeId;
+use crate::protocol::notification::Notification;
 use crate::tables::{Field, Tables};
 
 impl Cache {
@@ -19,6 +21,10 @@ impl Cache {
         let (mut restored, pace) = (Vec::new(), Pace::default());
         for record in tables.inode_records() {
             pace.step().await;
+            if record.is_disowned() {
+                self.inodes.borrow_mut().ids.disown(record);
+                continue;
+            }
             restored.push(self.inodes.borrow_mut().restore(record, Attributes::new(record.told())));
         }
         // A node that has handed over has seen each reply take effect.
@@ -44,6 +50,22 @@ impl Cache {
             }
             self.doubt_inherited(&inode, late.as_ref());
         }
+    }
+
+    /// Forgets an inode that the kernel still has, so that every request for it fails.
+    pub fn disown(&self, inode: Rc<Inode>) {
+        inode.record.filter(|_| !self.inodes.borrow().ids.are_counted()).inspect(|record| record.disown());
+        self.forget(inode.id, u64::MAX);
+        // Its file handle is stale for as long as the kernel has it. Without a dentry that ends at its last close.
+        if let Some((parent, name)) = inode.name().filter(|_| !inode.file.id.is_directory()) {
+            drop(self.kernel.notify(Notification::DropDentry(parent, name)));
+        }
+        let kernel = self.kernel.clone();
+        spawn(async move {
+            kernel.notify(Notification::DropPages(inode.id, WHOLE_FILE)).await;
+            // At its old end, `splice` would send no request.
+            kernel.notify(Notification::RaiseSize(inode.id, LAST_SIZE)).await
+        });
     }
 
     /// Ends every timeout of attributes, and so closes every gate, so that the kernel asks before it believes anything. Returns the inodes.

@@ -144,7 +144,7 @@ impl Adapter {
         let is_current = origin == Origin::Here && doubts == Some(self.cache.doubts.count.get());
         let dentry = is_current.then(|| self.timeout_for_name((parent, name), (&inode, &entry), request));
         let sighting = if origin == Origin::Private { Sighting::Private } else { Sighting::Shared(inode.id) };
-        Ok((Entry::new(inode.id, attributes).trusted_for(dentry.flatten()), sighting, entry.kind))
+        Ok((inode.entry(attributes).trusted_for(dentry.flatten()), sighting, entry.kind))
     }
 
     /// Finds `name` again and again, until nothing that the answer needs has had to be waited for since.
@@ -407,6 +407,9 @@ impl Adapter {
         let mut inodes = self.cache.inodes.borrow_mut();
         let (uid, gid) = (request.header.uid, request.header.gid);
         let is_free = |inode: &Inode| !is_private && !self.following.is_adrift(inode);
+        if !is_private {
+            inodes.name_anonymous(name, found.file);
+        }
         if inodes.find(name, found.file).is_some_and(|inode| is_free(&inode))
             && let Some(orphan) = inodes.adopt(name, found.file)
         {
@@ -418,7 +421,9 @@ impl Adapter {
             return inode;
         }
         // If the name has had another inode, the kernel throws this reply away and asks again.
-        let new = if inodes.called(name).is_some() { Attributes::new } else { Attributes::found };
+        // And a file handle can reach an inode while the kernel is still making it.
+        let is_exposed = inodes.called(name).is_some() || self.cache.has_met_handles.get();
+        let new = if is_exposed { Attributes::new } else { Attributes::found };
         let attributes = found.attr.map_or_else(|| placeholder(found, uid, gid), |attr| new(to_wire(&attr)));
         let inode = inodes.add(found.file, attributes);
         inode.is_private.set(is_private);

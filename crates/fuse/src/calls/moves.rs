@@ -340,7 +340,10 @@ impl Adapter {
     pub(super) async fn may_fetch(&self, stray: &Rc<Inode>, name: &Name, request: &Request) -> bool {
         let thread = request.header.thread;
         self.cache.expire_name(stray).await;
-        if self.following.is_walking(thread) {
+        // One that has yet to get a dentry takes no lock to move.
+        let is_nowhere = stray.is_anonymous.get()
+            && (!self.following.is_adrift(stray) || self.following.was_given_as(stray, name));
+        if self.following.is_walking(thread) || is_nowhere {
             return true;
         }
         let is_look = matches!(self.cache.kernel.purpose(thread).await, Purpose::Look { .. });

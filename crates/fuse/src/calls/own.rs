@@ -16,7 +16,7 @@ use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
 use crate::kernel::inode_named;
 use crate::protocol::abi::{Attr, Opcode, OpenOut, XattrIn, opened};
-use crate::protocol::reply::{Entry, Reply, Timeout};
+use crate::protocol::reply::{Reply, Timeout};
 use crate::protocol::request::Request;
 
 const HAND_OVER_POLL: Duration = Duration::from_millis(10);
@@ -54,7 +54,7 @@ impl Adapter {
                     .filter(|inode| self.cache.is_in_use(inode) && !inode.file.id.is_directory())
                     .ok_or(Errno::NOENT)?;
                 self.cache.inodes.borrow().repeat(&inode);
-                Ok(Reply::Entry(Entry::new(inode.id, self.cache.tell_nothing(&inode, thread))))
+                Ok(Reply::Entry(inode.entry(self.cache.tell_nothing(&inode, thread))))
             }
             Opcode::Getattr => {
                 let is_stat = self.cache.kernel.is_own_stat(thread);

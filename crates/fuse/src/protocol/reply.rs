@@ -31,7 +31,7 @@ pub enum Reply {
 
 /// What a name stands for.
 pub struct Entry {
-    /// The node id, and a generation of zero, since node ids are never reused.
+    /// The node id and the generation, of which the kernel makes a file handle.
     identity: [u64; 2],
     /// For the dentry, and for the attributes.
     timeouts: [Timeout; 2],
@@ -69,9 +69,9 @@ impl Timeout {
 
 impl Entry {
     /// The dentry gets no timeout.
-    pub fn new(inode: NodeId, (attributes, timeout): (Attr, Timeout)) -> Self {
+    pub fn new(inode: NodeId, generation: u32, (attributes, timeout): (Attr, Timeout)) -> Self {
         let dentry = if planted(Bug::NameOutlivesChange) { timeout } else { Timeout::NONE };
-        Self { identity: [inode.0, 0], timeouts: [dentry, timeout], attributes }
+        Self { identity: [inode.0, generation.into()], timeouts: [dentry, timeout], attributes }
     }
 
     /// Says that there is no such name, which the kernel may take for true for this long.

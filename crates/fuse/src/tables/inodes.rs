@@ -23,6 +23,9 @@ const FILE: usize = 6;
 const PARENT: usize = 8;
 const NAME: usize = 9;
 
+/// In place of the size, for an inode that only keeps its id from being used: before its first `FORGET`, and after.
+const DISOWNED: [u64; 2] = [u64::MAX, u64::MAX - 1];
+
 #[derive(Clone, Copy)]
 pub struct InodeRecord(Record);
 
@@ -66,6 +69,23 @@ impl InodeRecord {
 
     pub fn set_lookups(self, lookups: u64) {
         self.0.set(LOOKUPS, lookups);
+    }
+
+    pub fn disown(self) {
+        self.0.set(SIZE, DISOWNED[0]);
+    }
+
+    pub fn is_disowned(self) -> bool {
+        DISOWNED.contains(&self.0.get(SIZE))
+    }
+
+    /// For one that is disowned.
+    pub fn note_forgetting(self) {
+        self.0.set(SIZE, DISOWNED[1]);
+    }
+
+    pub fn is_being_forgotten(self) -> bool {
+        self.0.get(SIZE) == DISOWNED[1]
     }
 
     /// As much of what the kernel was last told as a reply needs that only repeats it.

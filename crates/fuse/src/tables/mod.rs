@@ -5,7 +5,7 @@
 //! drop, since a process that is ending must leave everything in place.
 //!
 //! **The layout is shared between releases.** A new one may use words that older ones leave zero. Any other change takes
-//! a new [`LAYOUT`], and no upgrade crosses that.
+//! a new [`LAYOUT`], which older releases refuse.
 
 pub(crate) mod inodes;
 mod notes;
@@ -17,7 +17,10 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 pub use self::notes::Note;
 use crate::kernel::OPEN_MAX;
 
-const LAYOUT: u64 = u64::from_be_bytes(*b"allmend1");
+const LAYOUT: u64 = u64::from_be_bytes(*b"allmend2");
+
+/// The same, but that node ids are counted and have no generation. Such a mount stays so, and can be handed back.
+const LAYOUT_OF_COUNTED_IDS: u64 = u64::from_be_bytes(*b"allmend1");
 
 const HEADER_WORDS: usize = 512;
 
@@ -37,7 +40,7 @@ pub enum Field {
     IsIncomplete,
     /// Set by a node that has handed over with nothing left to lose, and cleared before its successor answers.
     IsOrderly,
-    /// The highest node id that the kernel has been given.
+    /// The highest node id that the kernel has been given. It matters only where ids are counted.
     LastInode,
     /// The same for handles.
     LastHandle,
@@ -113,7 +116,8 @@ impl Tables {
         if header.get(Field::Layout) == 0 {
             header.set(Field::Layout, LAYOUT);
         }
-        (header.get(Field::Layout) == LAYOUT && Self::shrink_of(memory).is_some()).then_some(header)
+        let is_known = [LAYOUT, LAYOUT_OF_COUNTED_IDS].contains(&header.get(Field::Layout));
+        (is_known && Self::shrink_of(memory).is_some()).then_some(header)
     }
 
     /// The tables in `memory`, which no other process may change from now on. `None` as for [`Tables::header_of`].

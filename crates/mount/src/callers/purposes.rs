@@ -85,6 +85,11 @@ pub fn is_changing_owner(thread: u32) -> bool {
     }
 }
 
+/// See [`Kernel::is_opening_handle`](allmend_fuse::Kernel::is_opening_handle).
+pub fn is_opening_handle(thread: u32) -> bool {
+    matches!(registers(thread), Some((libc::SYS_open_by_handle_at, _)))
+}
+
 /// See [`Kernel::is_listing_xattrs`](allmend_fuse::Kernel::is_listing_xattrs).
 pub fn is_listing_xattrs(thread: u32) -> bool {
     matches!(registers(thread), Some((libc::SYS_listxattr | libc::SYS_llistxattr | libc::SYS_flistxattr, _)))

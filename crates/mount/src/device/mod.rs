@@ -259,6 +259,15 @@ impl Kernel for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
+    fn is_opening_handle(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let look = spawn_blocking(move || purposes::is_opening_handle(thread));
+        look.map(Result::unwrap_or_default).boxed_local()
+    }
+
+    fn learn_generations(&self, of: allmend_fuse::Generations) {
+        _ = self.own_calls.generations.set(of);
+    }
+
     fn is_listing_xattrs(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         let look = spawn_blocking(move || purposes::is_listing_xattrs(thread));
         look.map(Result::unwrap_or_default).boxed_local()

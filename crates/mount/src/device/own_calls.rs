@@ -12,7 +12,7 @@
 
 #![allow(unsafe_code)]
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
@@ -20,7 +20,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use allmend_fuse::protocol::abi::NodeId;
-use allmend_fuse::{OWN_NAME_BYTES, Rights};
+use allmend_fuse::{Generations, OWN_NAME_BYTES, Rights};
 use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
@@ -39,7 +39,11 @@ const READ_BYTES_MAX: usize = 1 << 30;
 
 const CALLERS_MAX: usize = 8;
 
+/// A node id and its generation.
+type FileHandle = (NodeId, u32);
+
 pub struct OwnCalls {
+    pub generations: OnceCell<Generations>,
     shared: Arc<Shared>,
     spare: RefCell<Option<Spare>>,
 }
@@ -70,7 +74,12 @@ impl OwnCalls {
     /// For the mount with this `connection`, which was attached at `path`.
     pub fn new(path: &Path, connection: Connection) -> Self {
         let shared = Arc::new(Shared { path: path.to_owned(), connection, state: Mutex::default() });
-        Self { shared, spare: RefCell::default() }
+        Self { shared, spare: RefCell::default(), generations: OnceCell::new() }
+    }
+
+    /// That of a forgotten inode is stale.
+    fn handle(&self, inode: NodeId) -> FileHandle {
+        (inode, self.generations.get().and_then(|generation_of| generation_of(inode)).unwrap_or(0))
     }
 
     pub fn is_ours(&self, thread: u32) -> bool {
@@ -91,6 +100,7 @@ impl OwnCalls {
 
     /// Starts a `statx` that sends no request. The result is the size, unless it has failed.
     pub fn size_of(&self, inode: NodeId) -> impl Future<Output = Option<u64>> + use<> {
+        let inode = self.handle(inode);
         let size =
             move |shared: &Shared| Some(statx(&*shared.reach(inode)?, AtFlags::STATX_DONT_SYNC)?.stx_size);
         self.spawn(size).map(|(_, size)| size)
@@ -98,6 +108,7 @@ impl OwnCalls {
 
     /// See [`Kernel::rights_of`](allmend_fuse::Kernel::rights_of).
     pub fn rights_of(&self, inode: NodeId, is_open: bool) -> impl Future<Output = Option<Rights>> + use<> {
+        let inode = self.handle(inode);
         let look = move |shared: &Shared| statx(&*shared.reach_by(inode, is_open)?, AtFlags::STATX_DONT_SYNC);
         let rights = |it: Statx| Rights { mode: it.stx_mode.into(), uid: it.stx_uid, gid: it.stx_gid };
         self.spawn(look).map(move |(_, seen)| seen.map(rights))
@@ -105,6 +116,7 @@ impl OwnCalls {
 
     /// Starts a `statx` that must send one. The result is its thread.
     pub fn stat(&self, inode: NodeId) -> impl Future<Output = u32> + use<> {
+        let inode = self.handle(inode);
         let call = self.spawn(move |shared| {
             let stat = |file: &OwnedFd| {
                 let thread = rustix::thread::gettid().as_raw_pid() as u32;
@@ -120,6 +132,7 @@ impl OwnCalls {
 
     /// See [`Kernel::expire_names`](allmend_fuse::Kernel::expire_names).
     pub fn expire_names(&self, inodes: Vec<NodeId>) -> impl Future<Output = bool> + use<> {
+        let inodes = Vec::from_iter(inodes.into_iter().map(|inode| self.handle(inode)));
         let expire = move |shared: &Shared| {
             let place = open_to_read(&shared.any_file()?)?;
             // An inode that the kernel does not have has no dentry either.
@@ -187,6 +200,7 @@ impl OwnCalls {
         inode: NodeId,
         call: F,
     ) -> impl Future<Output = bool> + use<F> {
+        let inode = self.handle(inode);
         self.spawn(move |shared| shared.call_apart(&*shared.reach(inode)?, call).1)
             .map(|(_, it)| it.is_some())
     }
@@ -246,11 +260,11 @@ impl Shared {
         (thread, outcome)
     }
 
-    fn reach(&self, inode: NodeId) -> Option<Arc<OwnedFd>> {
+    fn reach(&self, inode: FileHandle) -> Option<Arc<OwnedFd>> {
         self.reach_by(inode, true)
     }
 
-    fn reach_by(&self, inode: NodeId, may_look_up: bool) -> Option<Arc<OwnedFd>> {
+    fn reach_by(&self, handle @ (inode, _): FileHandle, may_look_up: bool) -> Option<Arc<OwnedFd>> {
         let known = self.state().reached.get(&inode.0).and_then(Weak::upgrade);
         known.or_else(|| {
             let root = self.any_file()?;
@@ -259,7 +273,7 @@ impl Shared {
             }
             let looked_up = || may_look_up.then(|| by_name(&root, inode))?;
             let file =
-                Arc::new(by_handle(&root, inode).or_else(|| self.open_in_caller(inode)).or_else(looked_up)?);
+                Arc::new(by_handle(&root, handle).or_else(|| self.open_in_caller(inode)).or_else(looked_up)?);
             self.state().reached.insert(inode.0, Arc::downgrade(&file));
             Some(file)
         })
@@ -375,13 +389,13 @@ fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {
 }
 
 /// It takes `CAP_DAC_READ_SEARCH`.
-fn by_handle(root: &OwnedFd, inode: NodeId) -> Option<OwnedFd> {
+fn by_handle(root: &OwnedFd, inode: FileHandle) -> Option<OwnedFd> {
     open_handle(open_to_read(root)?, inode).ok()
 }
 
 /// The same, for a `place` on the mount that is open to read. It allocates nothing.
-pub(super) fn open_handle(place: impl AsFd, inode: NodeId) -> Result<OwnedFd, Errno> {
-    let mut handle = [12, HANDLE_TYPE, (inode.0 >> 32) as u32, inode.0 as u32, 0];
+pub(super) fn open_handle(place: impl AsFd, (inode, generation): FileHandle) -> Result<OwnedFd, Errno> {
+    let mut handle = [12, HANDLE_TYPE, (inode.0 >> 32) as u32, inode.0 as u32, generation];
     let (place, how) = (place.as_fd().as_raw_fd(), libc::O_PATH | libc::O_CLOEXEC);
     // SAFETY: `handle` is a whole `file_handle`, and outlives the call.
     match unsafe { libc::syscall(libc::SYS_open_by_handle_at, place, handle.as_mut_ptr(), how) } {

@@ -107,7 +107,7 @@ fn try_habits(root: BorrowedFd<'_>) -> Result<i32, Errno> {
     // A kernel without this habit, or a user without the right, is only slower.
     let find = || openat(root, c"kept", OFlags::PATH, Mode::empty());
     let _held = (find()?, find()?);
-    if open_handle(&cached, KEPT).is_ok() {
+    if open_handle(&cached, (KEPT, 0)).is_ok() {
         find()?;
     }
     Ok(habits.iter().position(|is_there| !is_there).map_or(0, |index| index as i32 + 2))
@@ -138,10 +138,10 @@ fn serve(device: &OwnedFd) -> io::Result<Kind> {
                 finds += 1;
                 HANDLES_EXPIRE_NAMES.store(finds == 2, Relaxed);
                 Ok(Reply::Entry(
-                    Entry::new(KEPT, (attr(1), Timeout::NONE)).trusted_for(Some(Timeout::FOR_GOOD)),
+                    Entry::new(KEPT, 0, (attr(1), Timeout::NONE)).trusted_for(Some(Timeout::FOR_GOOD)),
                 ))
             }
-            Some(Opcode::Lookup) => Ok(Reply::Entry(Entry::new(FILE, (attr(1), Timeout::NONE)))),
+            Some(Opcode::Lookup) => Ok(Reply::Entry(Entry::new(FILE, 0, (attr(1), Timeout::NONE)))),
             Some(Opcode::Open) => {
                 let is_direct = request.take::<OpenIn>()?.flags as libc::c_int & libc::O_RDWR != 0;
                 let flags = opened::KEEP_CACHE | if is_direct { opened::DIRECT_IO } else { 0 };

@@ -24,7 +24,7 @@ use allmend_fuse::{Jobs, Member};
 use futures::future::LocalBoxFuture;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
-use rustix::process::{Pid, test_kill_process, test_kill_process_group};
+use rustix::process::{Pid, Signal, kill_process, test_kill_process, test_kill_process_group};
 use serde::{Deserialize, Serialize};
 
 use super::processes::{self, Process};
@@ -173,16 +173,24 @@ pub struct Barred(Rc<State>);
 struct State {
     tables: Rc<Tables>,
     connection: Connection,
+    /// See [`Care::kills_losers`](crate::Care::kills_losers).
+    kills_losers: bool,
     list: RefCell<List>,
     /// By thread, whether it is barred and has nothing more to be told.
     verdicts: RefCell<FxHashMap<u32, bool>>,
 }
 
 impl Barred {
-    pub fn from_tables(tables: Rc<Tables>, connection: Connection) -> io::Result<Self> {
+    pub fn from_tables(tables: Rc<Tables>, connection: Connection, kills_losers: bool) -> io::Result<Self> {
         let note = tables.note(Note::Barred);
         let list = if note.is_empty() { List::default() } else { serde_json::from_slice(&note)? };
-        let state = Rc::new(State { tables, connection, list: list.into(), verdicts: RefCell::default() });
+        let state = Rc::new(State {
+            tables,
+            connection,
+            kills_losers,
+            list: list.into(),
+            verdicts: RefCell::default(),
+        });
         spawn(State::keep_forgetting(Rc::downgrade(&state)));
         Ok(Self(state))
     }
@@ -196,6 +204,24 @@ impl State {
             self.tables.write_note(Note::Barred, &serde_json::to_vec(list).expect("its keys are numbers"));
         }
         outcome
+    }
+
+    /// Kills the processes of the `losers`, and bars only those. No call has been answered yet, so no client hears from them again.
+    fn kill(&self, losers: &[Member]) -> Result<(), String> {
+        List::for_losers(&Machine, losers, Vec::new())?;
+        let processes = BTreeSet::from_iter(losers.iter().filter_map(|it| Some(Process::of(it.thread)?.id)));
+        for id in processes.iter().filter_map(|id| Pid::from_raw(*id as i32)) {
+            tracing::warn!("killing process {id}, so that its clients learn that it may have lost something");
+            match kill_process(id, Signal::KILL) {
+                Ok(()) | Err(Errno::SRCH) => {}
+                Err(error) => {
+                    tracing::warn!("it cannot be killed ({error}), so all its calls fail; restart it")
+                }
+            }
+        }
+        self.change(|list| list.add(List { processes, ..List::default() }));
+        self.verdicts.take();
+        Ok(())
     }
 
     async fn keep_forgetting(this: Weak<Self>) -> Option<()> {
@@ -214,12 +240,18 @@ impl Jobs for Barred {
         )]
         // SAFETY: a plain system call.
         let group = if thread == 0 { 0 } else { unsafe { libc::getpgid(thread as libc::pid_t) } };
+        // A server's threads come and go, and there the group will not lead to their process.
+        let process = self.0.kills_losers.then(|| Process::of(thread)).flatten();
+        let thread = process.map_or(thread, |it| it.id);
         // One that has gone is in no group, and no group has the id of a thread that was not its leader.
         Member { thread, group: u32::try_from(group).unwrap_or(thread) }
     }
 
     fn bar(&self, losers: Vec<Member>) -> LocalBoxFuture<'_, Result<(), String>> {
         Box::pin(async move {
+            if self.0.kills_losers {
+                return self.0.kill(&losers);
+            }
             let look = spawn_blocking(move || List::for_losers(&Machine, &losers, Process::all()));
             let news = look.await.map_err(|error| error.to_string())??;
             if !news.processes.is_empty() {

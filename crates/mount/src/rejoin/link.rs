@@ -46,6 +46,8 @@ pub struct Care {
     pub confirm_within: Duration,
     /// See [`Precautions::confirms_names`].
     pub confirms_names: bool,
+    /// Whether a process that may have lost something is killed, and the rest of its job left alone.
+    pub kills_losers: bool,
 }
 
 /// The way to the supervisor, and what it has given this node.
@@ -136,9 +138,9 @@ impl Link {
     ) -> io::Result<()> {
         let tables =
             tables.or_else(|| Tables::open(self.memory).map(Rc::new)).ok_or_else(memory::other_layout)?;
-        let Care { confirm_within, confirms_names } = self.care;
+        let Care { confirm_within, confirms_names, kills_losers } = self.care;
         let kernel_resends = kernel_resends(first_request, options);
-        let jobs = Box::new(Barred::from_tables(tables.clone(), mountpoint.connection())?);
+        let jobs = Box::new(Barred::from_tables(tables.clone(), mountpoint.connection(), kills_losers)?);
         adapter
             .keep_tables(tables, jobs, Precautions { confirm_within, confirms_names, kernel_resends })
             .await;

@@ -135,13 +135,14 @@ fn play_on_kernel(drops_after_write_back: bool, scene: impl AsyncFnOnce(&Slow, &
     Sim::new(0).block_on(async {
         let (kernel, file) = (Rc::new(Slow::default()), |block| FileId::offline(BlockAddr(block)));
         let features = Features {
+            asks_for_handles: false,
             expires_dentries: true,
             maps_direct_files: true,
             drops_after_write_back,
             rereads_from_start: false,
             cuts_writes_at_pages: None,
         };
-        let cache = Cache::new(kernel.clone(), features, file(1));
+        let cache = Cache::new(kernel.clone(), features, file(1), None);
         let inode = cache.inodes.borrow_mut().add(file(2), Attributes::new(Attr::default()));
         inode.opens.set(1);
         scene(&kernel, &cache, &inode).await;

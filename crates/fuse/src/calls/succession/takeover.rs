@@ -30,9 +30,7 @@ use crate::calls::Adapter;
 use crate::calls::following::Cause;
 use crate::calls::handles::rights_for;
 use crate::calls::moves::can_move;
-use crate::kernel::LAST_SIZE;
 use crate::protocol::abi::NodeId;
-use crate::protocol::notification::Notification;
 use crate::tables::{Field, Note};
 
 /// How many files are opened, or directories followed, at a time.
@@ -283,13 +281,7 @@ impl Adapter {
                 self.handles.close(descriptor.handle());
                 succession.remove_descriptor(descriptor.handle());
             }
-            self.cache.forget(id, u64::MAX);
-            let kernel = self.cache.kernel.clone();
-            spawn(async move {
-                kernel.notify(Notification::DropPages(id, WHOLE_FILE)).await;
-                // At its old end, `splice` would send no request.
-                kernel.notify(Notification::RaiseSize(id, LAST_SIZE)).await
-            });
+            self.inode(id).into_iter().for_each(|inode| self.cache.disown(inode));
         }
         succession
             .has_barred_descriptors

@@ -1,0 +1,3 @@
+//! File handles, and the servers through which workstations reach a volume. Needs root and the packages of `scripts/packages.txt`.
+
+mod handles;
