@@ -171,9 +171,9 @@ fn what_a_handle_has_brought_into_the_kernel_never_shows_an_old_name_or_old_attr
         // The file now has a dentry in no directory, and then gets one with a name that the kernel trusts.
         let (old, dir) = (frame.open(&farm, 1).unwrap(), dir.open(&farm, 1).unwrap());
         wait_until("the name to be trusted", || {
-            let lookups = farm.node(1).counter("fuse/calls/lookup");
+            let lookups = farm.node(1).counter("/fuse/calls/lookup");
             assert_eq!(Handle::of(within(&dir, "frame")), frame);
-            farm.node(1).counter("fuse/calls/lookup") == lookups
+            farm.node(1).counter("/fuse/calls/lookup") == lookups
         });
         assert!(!within(&dir, "kept").exists());
         let there = |name| farm.path(0, format!("seq/{shot}/{name}"));

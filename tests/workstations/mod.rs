@@ -1,3 +1,4 @@
 //! File handles, and the servers through which workstations reach a volume. Needs root and the packages of `scripts/packages.txt`.
 
+mod gateways;
 mod handles;

@@ -23,7 +23,7 @@ use rustix::io::Errno;
 use super::following::Cause;
 use super::moves::can_move;
 use super::names::in_directory;
-use super::{Adapter, Answer};
+use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
 use crate::cache::{Attributes, to_wire};
 use crate::protocol::abi::NodeId;
@@ -139,12 +139,13 @@ impl Adapter {
 
     /// Keeps a handle from opening a file without a name, whose inode the kernel still has. An `open` by a path must go on,
     /// since the file had that name during the call.
-    pub(super) async fn refuse_handle_of_deleted(&self, attr: &Attr, thread: u32) -> Result<(), Errno> {
+    pub(super) async fn refuse_handle_of_deleted(&self, file: FileId, thread: u32) -> Result<(), Errno> {
         if !self.cache.kernel.is_opening_handle(thread).await {
             return Ok(());
         }
         // A last close does not wait for its `RELEASE`.
         self.cache.hear_backlog().await;
-        if self.is_deleted(attr) { Err(Errno::STALE) } else { Ok(()) }
+        let attr = self.fs.getattr(file).await.map_err(errno)?;
+        if self.is_deleted(&attr) { Err(Errno::STALE) } else { Ok(()) }
     }
 }

@@ -1,0 +1,149 @@
+"""An NFS client and an SMB client with the same calls. Neither caches anything, so they show what the server says."""
+
+import ctypes
+import os
+from ctypes import POINTER, byref, c_char_p, c_uint64, c_void_p
+
+
+class Url(ctypes.Structure):
+    _fields_ = [("server", c_char_p), ("path", c_char_p)]
+
+
+class Dirent(ctypes.Structure):
+    _fields_ = [("next", c_void_p), ("name", c_char_p), ("inode", c_uint64), ("kind_and_mode", c_uint64), ("size", c_uint64)]
+
+
+class Client:
+    def load(self, path):
+        file = self.open(path)
+        pieces = []
+        while piece := self.read(file, sum(map(len, pieces))):
+            pieces.append(piece)
+        self.close(file)
+        return b"".join(pieces)
+
+    def save(self, path, data):
+        file = self.create(path)
+        self.write(file, 0, data)
+        self.close(file)
+
+
+class Nfs(Client):
+    """libnfs, which waits for a server that is away."""
+
+    def __init__(self, url):
+        self.lib = ctypes.CDLL("libnfs.so")
+        self.lib.nfs_init_context.restype = c_void_p
+        self.lib.nfs_get_error.restype = c_char_p
+        self.lib.nfs_parse_url_dir.restype = POINTER(Url)
+        self.lib.nfs_readdir.restype = POINTER(Dirent)
+        self.context = c_void_p(self.lib.nfs_init_context())
+        self.lib.nfs_set_dircache(self.context, 0)
+        self.lib.nfs_set_autoreconnect(self.context, -1)
+        parts = self.lib.nfs_parse_url_dir(self.context, url.encode()).contents
+        self.call("mount", parts.server, parts.path)
+
+    def call(self, name, *arguments):
+        arguments = [b"/" + it.encode() if isinstance(it, str) else it for it in arguments]
+        result = getattr(self.lib, "nfs_" + name)(self.context, *arguments)
+        if result < 0:
+            raise OSError(-result, self.lib.nfs_get_error(self.context))
+        return result
+
+    def open(self, path, writes=False, flags=0):
+        file = c_void_p()
+        self.call("open", path, flags | (os.O_RDWR if writes else os.O_RDONLY), byref(file))
+        return file
+
+    def create(self, path):
+        file = c_void_p()
+        self.call("create", path, os.O_RDWR | os.O_TRUNC, 0o644, byref(file))
+        return file
+
+    def read(self, file, offset=0):
+        buffer = ctypes.create_string_buffer(1 << 19)
+        count = self.call("pread", file, c_uint64(offset), c_uint64(len(buffer)), buffer)
+        return buffer[:count]
+
+    def write(self, file, offset, data):
+        # Its NFS 4 has room for no more in one request.
+        for start in range(0, len(data), 2048):
+            piece = data[start : start + 2048]
+            assert self.call("pwrite", file, c_uint64(offset + start), c_uint64(len(piece)), piece) == len(piece)
+
+    def close(self, file):
+        self.call("fsync", file)
+        self.call("close", file)
+
+    def stat(self, path):
+        """The size, and the time of the last write in seconds."""
+        fields = (c_uint64 * 17)()
+        self.call("stat64", path, fields)
+        return fields[7], fields[11]
+
+    def sizes(self, path):
+        directory, sizes = c_void_p(), {}
+        self.call("opendir", path, byref(directory))
+        while entry := self.lib.nfs_readdir(self.context, directory):
+            assert entry.contents.name.decode() not in sizes
+            sizes[entry.contents.name.decode()] = entry.contents.size
+        self.lib.nfs_closedir(self.context, directory)
+        return {name: size for name, size in sizes.items() if name not in (".", "..")}
+
+    def mkdir(self, path):
+        self.call("mkdir", path)
+
+    def rmdir(self, path):
+        self.call("rmdir", path)
+
+    def unlink(self, path):
+        self.call("unlink", path)
+
+    def rename(self, old, new):
+        self.call("rename", old, new)
+
+
+class Smb(Client):
+    """Samba's own library. It asks for a batch oplock at each open, as Windows does."""
+
+    END_OF_FILE = 0xC0000011
+
+    def __init__(self, configuration):
+        from samba import NTSTATUSError, credentials
+        from samba.samba3 import libsmb_samba_internal, param
+
+        settings, guest = param.get_context(), credentials.Credentials()
+        settings.load(configuration)
+        guest.guess(settings)
+        guest.set_anonymous()
+        self.configuration, self.error = configuration, NTSTATUSError
+        self.share = share = libsmb_samba_internal.Conn("127.0.0.1", "farm", settings, guest)
+        self.close, self.mkdir, self.rmdir, self.unlink = share.close, share.mkdir, share.rmdir, share.unlink
+
+    def open(self, path, writes=False, disposition=1):
+        rights = 0xC0000000 if writes else 0x80000000
+        return self.share.create(path, CreateFlags=6, DesiredAccess=rights, ShareAccess=7, CreateDisposition=disposition)
+
+    def create(self, path):
+        return self.open(path, writes=True, disposition=5)
+
+    def read(self, file, offset=0):
+        try:
+            return self.share.read(file, offset, 1 << 19)
+        except self.error as error:
+            if error.args[0] != self.END_OF_FILE:
+                raise
+            return b""
+
+    def write(self, file, offset, data):
+        self.share.write(file, data, offset)
+
+    def stat(self, path):
+        (entry,) = self.share.list(*path.rsplit("/", 1))
+        return entry["size"], entry["mtime"]
+
+    def sizes(self, path):
+        return {entry["name"]: entry["size"] for entry in self.share.list(path)}
+
+    def rename(self, old, new):
+        self.share.rename(old, new, replace=True)

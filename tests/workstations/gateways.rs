@@ -1,0 +1,196 @@
+//! NFS-Ganesha and Samba with the configurations that are shipped. They listen on the loopback of the farm's own network.
+//!
+//! Node 0 is the gateway, and node 1 is where the jobs run. `scenarios.py` has what the clients do.
+
+use std::fs::{self, File};
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
+use std::process::Command;
+
+use crate::common::{Process, contents, wait_until};
+use crate::rejoining::rig::{Fault, NO_COMMITS, Rig};
+
+struct Gateway {
+    server: Process,
+    /// How `scenarios.py` reaches it, in each version of its protocol.
+    addresses: Vec<String>,
+}
+
+fn rig() -> Rig {
+    let rig = Rig::new(&["--export"]);
+    fs::write(rig.dir().join("clients.py"), include_str!("clients.py")).unwrap();
+    fs::write(rig.dir().join("scenarios.py"), include_str!("scenarios.py")).unwrap();
+    rig
+}
+
+/// Writes the `shipped` configuration to `path`, with some `changes`.
+fn configure(path: &Path, shipped: &str, changes: &[(&str, &str)]) {
+    let change = |text: String, (old, new): &(&str, &str)| {
+        assert!(text.contains(old), "{path:?} does not say `{old}`");
+        text.replace(old, new)
+    };
+    fs::write(path, changes.iter().fold(shipped.into(), change)).unwrap();
+}
+
+/// Runs `server` again and again, as its unit would. It has an empty `/run` and `/var`, and all that it starts ends with it.
+fn serve(rig: &Rig, prepare: &str, server: &str) -> Process {
+    let mut command = Command::new("unshare");
+    command.args(["--mount", "--pid", "--kill-child", "--mount-proc", "setsid", "sh", "-ec"]).arg(format!(
+        "PATH=$PATH:/usr/sbin:/sbin; mount -t tmpfs none /run; mount -t tmpfs none /var; ln -s /run /var/run
+         {prepare}; while :; do {server} || sleep 1; done"
+    ));
+    rig.start(command)
+}
+
+impl Gateway {
+    fn ganesha(rig: &Rig, node: usize) -> Self {
+        let (path, mount) = (rig.dir().join("ganesha.conf"), rig.node(node).root().display().to_string());
+        let changes = [("/mnt/farm", &*mount), ("192.0.2.0/24", "127.0.0.1")];
+        configure(&path, include_str!("../../packaging/gateway/ganesha.conf"), &changes);
+        let prepare = "mkdir -p /var/lib/nfs/ganesha /run/ganesha /run/rpcbind; rpcbind";
+        let server = serve(rig, prepare, &format!("ganesha.nfsd -F -L STDOUT -f {}", path.display()));
+        server.wait_for_log("NFS SERVER INITIALIZED");
+        let addresses =
+            vec![format!("nfs://127.0.0.1{mount}?version=3"), "nfs://127.0.0.1/farm?version=4".into()];
+        Self { server, addresses }
+    }
+
+    fn samba(rig: &Rig, node: usize) -> Self {
+        let (path, state) = (rig.dir().join("smb.conf"), rig.dir().join("samba").display().to_string());
+        let places = ["private dir", "lock directory", "state directory", "cache directory", "pid directory"];
+        let places = places.map(|place| format!("{place} = {state}\n")).concat();
+        let global = format!("[global]\n{places}map to guest = bad user\nguest ok = yes\n");
+        let mount = rig.node(node).root().display().to_string();
+        let changes = [("/mnt/farm", &*mount), ("[global]\n", &*global)];
+        configure(&path, include_str!("../../packaging/gateway/smb.conf"), &changes);
+        let smbd =
+            format!("setsid smbd --foreground --no-process-group --debug-stdout -d 2 -s {}", path.display());
+        let server = serve(rig, &format!("mkdir -p {state} /var/log/samba /run/samba"), &smbd);
+        server.wait_for_log("waiting for connections");
+        Self { server, addresses: vec![path.display().to_string()] }
+    }
+
+    fn finish(self, rig: &Rig) {
+        self.server.kill();
+        rig.finish();
+    }
+}
+
+fn start(rig: &Rig, scenario: &str, address: &str) -> Process {
+    // Samba's module is built for the system's Python.
+    let mut command = Command::new("/usr/bin/python3");
+    command.arg("-uB").arg(rig.dir().join("scenarios.py")).args([scenario, address]).arg(rig.node(1).root());
+    rig.start(command)
+}
+
+fn tell(rig: &Rig, what: &str) {
+    rig.shell(&format!("touch 1/{what}"));
+}
+
+#[track_caller]
+fn expect_success(client: Process) {
+    assert!(client.wait().success(), "{}", client.log());
+}
+
+fn share_the_volume(rig: &Rig, gateway: &Gateway) {
+    for address in &gateway.addresses {
+        expect_success(start(rig, "sees_changes", address));
+        expect_success(start(rig, "works_on_a_scene", address));
+    }
+    expect_success(start(rig, "meets_locks", gateway.addresses.last().unwrap()));
+}
+
+#[test]
+fn nfs_clients_and_other_nodes_see_each_others_changes_and_locks_at_once() {
+    let rig = rig();
+    let gateway = Gateway::ganesha(&rig, 0);
+    share_the_volume(&rig, &gateway);
+    gateway.finish(&rig);
+}
+
+#[test]
+fn smb_clients_and_other_nodes_see_each_others_changes_and_locks_at_once() {
+    let rig = rig();
+    let gateway = Gateway::samba(&rig, 0);
+    share_the_volume(&rig, &gateway);
+    let (plate, dir) = (contents(1, 20 << 20), rig.dir().display());
+    fs::write(rig.dir().join("plate"), &plate).unwrap();
+    rig.shell(&format!(
+        "mkdir -m 777 1/in; smbclient -s {dir}/smb.conf -N //127.0.0.1/farm \
+         -c 'put {dir}/plate in/plate; scopy in/plate in/copy; get IN/Copy {dir}/back'"
+    ));
+    assert!([rig.path(1, "in/copy"), rig.dir().join("back")].iter().all(|it| fs::read(it).unwrap() == plate));
+    gateway.finish(&rig);
+}
+
+fn save_through_faults(serve: fn(&Rig, usize) -> Gateway) {
+    let rig = rig();
+    let gateway = serve(&rig, 0);
+    let client = start(&rig, "saves_until_told", &gateway.addresses[0]);
+    let await_saves = || {
+        let saves = || client.log().matches("saved").count();
+        let enough = saves() + 10;
+        wait_until("the client to save", || {
+            assert_eq!(client.exit_status(), None, "{}", client.log());
+            saves() >= enough
+        });
+    };
+    for fault in [Fault::Kill, Fault::Cut, Fault::Kill, Fault::Upgrade] {
+        await_saves();
+        rig.renew(fault);
+    }
+    await_saves();
+    tell(&rig, "end");
+    expect_success(client);
+    gateway.finish(&rig);
+}
+
+#[test]
+fn what_an_nfs_client_has_saved_outlives_the_gateways_node() {
+    save_through_faults(Gateway::ganesha);
+}
+
+#[test]
+fn what_an_smb_client_has_saved_outlives_the_gateways_node() {
+    save_through_faults(Gateway::samba);
+}
+
+#[test]
+fn only_the_smb_client_whose_write_was_lost_is_cut_off() {
+    let rig = rig();
+    let gateway = Gateway::samba(&rig, 0);
+    let client = start(&rig, "loses_a_write", &gateway.addresses[0]);
+    client.wait_for_log("at open");
+    rig.set_failpoints(NO_COMMITS);
+    tell(&rig, "open");
+    client.wait_for_log("at written");
+    rig.renew(Fault::Kill);
+    tell(&rig, "written");
+    expect_success(client);
+    gateway.finish(&rig);
+}
+
+#[test]
+fn an_nfs_handle_outlives_its_server_and_its_mount_and_is_good_on_another_gateway() {
+    let rig = rig();
+    let mut gateway = Gateway::ganesha(&rig, 0);
+    let client = start(&rig, "keeps_a_handle", &gateway.addresses[0]);
+    // This keeps the first mount's device number from being used again.
+    let first_mount = File::open(rig.path(0, "")).unwrap();
+    let first_device = first_mount.metadata().unwrap().dev();
+    for (round, node) in [0, 0, 2].into_iter().enumerate() {
+        client.wait_for_log(&format!("at round{round}"));
+        gateway.server.kill();
+        wait_until("the port to be free", || rig.shell("ss -Htln 'sport = 2049 or sport = 111'").is_empty());
+        if round == 1 {
+            rig.node(0).kill();
+            rig.mount(0);
+            assert_ne!(fs::metadata(rig.path(0, "")).unwrap().dev(), first_device);
+        }
+        gateway = Gateway::ganesha(&rig, node);
+        tell(&rig, &format!("round{round}"));
+    }
+    expect_success(client);
+    drop(first_mount);
+    gateway.finish(&rig);
+}

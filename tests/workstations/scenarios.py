@@ -1,0 +1,172 @@
+"""What an artist's workstation does through a gateway, checked against another node's mount.
+
+Usage: scenarios.py SCENARIO (NFS_URL | SMB_CONF) OTHER_MOUNT
+"""
+
+import fcntl
+import itertools
+import os
+import random
+import subprocess
+import sys
+import time
+from ctypes import c_uint64
+from pathlib import Path
+
+from clients import Nfs, Smb
+
+scenario, server, other_mount = sys.argv[1:]
+is_nfs = server.startswith("nfs://")
+client = Nfs(server) if is_nfs else Smb(server)
+# One directory: as the client names it, and on the other node.
+top = f"shot{os.getpid()}"
+shot = Path(other_mount) / top
+os.umask(0)
+shot.mkdir()
+
+
+def fails(call):
+    try:
+        call()
+    except (OSError, RuntimeError):
+        return True
+    return False
+
+
+def is_told(what):
+    return (Path(other_mount) / what).exists()
+
+
+def pause(name):
+    print("at", name)
+    while not is_told(name):
+        time.sleep(0.01)
+
+
+def sees_changes():
+    (shot / "frame").touch()
+    frame = client.open(f"{top}/frame")
+    for version in range(20):
+        pixels = bytes([version]) * (1 + version * 7919 % 50000)
+        (shot / "frame").write_bytes(pixels)
+        os.utime(shot / "frame", (0, 1_000_000_000 + version))
+        assert client.stat(f"{top}/frame") == (len(pixels), 1_000_000_000 + version)
+        assert client.read(frame) == pixels
+
+        (shot / "part").write_bytes(pixels)
+        if version % 2:
+            client.stat(f"{top}/part")
+        (shot / "part").rename(shot / "published")
+        assert client.load(f"{top}/published") == pixels
+
+        assert fails(lambda: client.open(f"{top}/v{version}/asset"))
+        (shot / "staging").mkdir()
+        (shot / "staging/asset").write_bytes(pixels)
+        assert client.sizes(f"{top}/staging") == {"asset": len(pixels)}
+        (shot / "staging").rename(shot / f"v{version}")
+        assert client.load(f"{top}/v{version}/asset") == pixels
+
+        sizes = client.sizes(top)
+        assert sizes.keys() == {"frame", "published", f"v{version}"}
+        assert sizes["frame"] == sizes["published"] == len(pixels)
+        (shot / f"v{version}/asset").unlink()
+        (shot / f"v{version}").rmdir()
+    if not is_nfs:
+        status = subprocess.check_output(["smbstatus", "-s", server, "--locks", "--fast"], text=True)
+        assert next(line for line in status.splitlines() if f"{top}/frame" in line).split()[5] == "NONE", status
+
+
+def works_on_a_scene():
+    """Saves as editors do, by way of a new file and a backup. Then it browses a long sequence, and clears up."""
+    client.mkdir(f"{top}/wörk")
+    for version in range(5):
+        scene = random.Random(version).randbytes(300_000 - version)
+        client.save(f"{top}/wörk/scene@", scene)
+        if version:
+            client.rename(f"{top}/wörk/scene", f"{top}/wörk/scene1")
+        client.rename(f"{top}/wörk/scene@", f"{top}/wörk/scene")
+        assert (shot / "wörk/scene").read_bytes() == client.load(f"{top}/wörk/scene") == scene
+    client.save(f"{top}/wörk/scene", b"in place")
+    client.rename(f"{top}/wörk", f"{top}/final")
+    assert client.sizes(f"{top}/final") == {"scene": 8, "scene1": 300_000 - 3}
+    frames = {f"beauty.{number:04}.exr": number for number in range(600)}
+    for name, size in frames.items():
+        (shot / name).write_bytes(b"x" * size)
+    for name in ["scene", "scene1"]:
+        client.unlink(f"{top}/final/{name}")
+    client.rmdir(f"{top}/final")
+    assert client.sizes(top) == frames
+    assert sorted(os.listdir(shot)) == sorted(frames)
+
+
+def meets_locks():
+    try_to_lock, unlock = 1, 2
+    (shot / "database").write_bytes(b"rows")
+    job, file = open(shot / "database", "r+"), client.open(f"{top}/database", writes=True)
+    lock_in_job = lambda: fcntl.lockf(job, fcntl.LOCK_EX | fcntl.LOCK_NB, 4)
+    # To SMB every lock is mandatory.
+    use = (lambda: client.call("lockf", file, try_to_lock, c_uint64(4))) if is_nfs else (lambda: client.read(file))
+    use()
+    if is_nfs:
+        assert fails(lock_in_job)
+        client.call("lockf", file, unlock, c_uint64(4))
+    lock_in_job()
+    assert fails(use)
+
+
+def saves_until_told():
+    """Publishes one scene after another while its gateway's node is killed. Each that it was told is saved must be there."""
+    global client
+    saved = {}
+    for number in itertools.takewhile(lambda _: not is_told("end"), itertools.count()):
+        scene = random.Random(number).randbytes(2000)
+        try:
+            client.mkdir(f"{top}/{number}")
+            saved[f"{number}"] = None
+            if is_nfs:
+                # libnfs would not repeat an unstable write after a restart, as a kernel's client does.
+                client.close(client.create(f"{top}/{number}/part"))
+                client.write(client.open(f"{top}/{number}/part", writes=True, flags=os.O_SYNC), 0, scene)
+            else:
+                client.save(f"{top}/{number}/part", scene)
+            client.rename(f"{top}/{number}/part", f"{top}/{number}/scene")
+            saved[f"{number}/scene"] = scene
+            print("saved", number)
+        except (FileExistsError, FileNotFoundError):
+            print("a request that was sent again had been carried out")
+        except RuntimeError as error:
+            assert "connection" in str(error).lower(), error
+            client = Smb(server)
+    for path, scene in saved.items():
+        assert (shot / path).is_dir() if scene is None else (shot / path).read_bytes() == scene, path
+
+
+def loses_a_write():
+    """Its write is lost with the node, so it must not be told that the file is saved. Other clients go on."""
+    (shot / "scene").touch()
+    file, neighbour = client.open(f"{top}/scene", writes=True), Smb(server)
+    pause("open")
+    client.write(file, 0, b"lost")
+    pause("written")
+    assert (shot / "scene").read_bytes() == b""
+    assert fails(lambda: client.close(file))
+    for other in [neighbour, Smb(server)]:
+        other.save(f"{top}/scene", b"again")
+        assert (shot / "scene").read_bytes() == b"again"
+
+
+def keeps_a_handle():
+    """Reads and writes one file by its handle, while the gateway comes and goes and the other node moves the file."""
+    (shot / "0").mkdir()
+    (shot / "0/frame").touch()
+    frame = client.open(f"{top}/0/frame", writes=True)
+    for number in range(3):
+        pause(f"round{number}")
+        (shot / f"{number}").rename(shot / f"{number + 1}")
+        (shot / f"{number + 1}/frame").write_bytes(b"pixels %d" % number)
+        assert client.read(frame) == b"pixels %d" % number
+        client.write(frame, 0, b"P")
+        assert client.load(f"{top}/{number + 1}/frame") == (shot / f"{number + 1}/frame").read_bytes() == b"Pixels %d" % number
+
+
+globals()[scenario]()
