@@ -2,6 +2,8 @@
 
 import ctypes
 import os
+import socket
+import struct
 from ctypes import POINTER, byref, c_char_p, c_uint64, c_void_p
 
 
@@ -14,14 +16,6 @@ class Dirent(ctypes.Structure):
 
 
 class Client:
-    def load(self, path):
-        file = self.open(path)
-        pieces = []
-        while piece := self.read(file, sum(map(len, pieces))):
-            pieces.append(piece)
-        self.close(file)
-        return b"".join(pieces)
-
     def save(self, path, data):
         file = self.create(path)
         self.write(file, 0, data)
@@ -57,7 +51,7 @@ class Nfs(Client):
 
     def create(self, path):
         file = c_void_p()
-        self.call("create", path, os.O_RDWR | os.O_TRUNC, 0o644, byref(file))
+        self.call("create", path, os.O_RDWR, 0o644, byref(file))
         return file
 
     def read(self, file, offset=0):
@@ -70,6 +64,17 @@ class Nfs(Client):
         for start in range(0, len(data), 2048):
             piece = data[start : start + 2048]
             assert self.call("pwrite", file, c_uint64(offset + start), c_uint64(len(piece)), piece) == len(piece)
+
+    def load(self, path):
+        file = self.open(path)
+        pieces = []
+        while piece := self.read(file, sum(map(len, pieces))):
+            pieces.append(piece)
+        self.close(file)
+        return b"".join(pieces)
+
+    def empty(self, path):
+        return self.open(path, writes=True, flags=os.O_TRUNC)
 
     def close(self, file):
         self.call("fsync", file)
@@ -106,19 +111,19 @@ class Nfs(Client):
 class Smb(Client):
     """Samba's own library. It asks for a batch oplock at each open, as Windows does."""
 
-    END_OF_FILE = 0xC0000011
-
     def __init__(self, configuration):
-        from samba import NTSTATUSError, credentials
+        from samba import credentials
         from samba.samba3 import libsmb_samba_internal, param
 
         settings, guest = param.get_context(), credentials.Credentials()
         settings.load(configuration)
         guest.guess(settings)
-        guest.set_anonymous()
-        self.configuration, self.error = configuration, NTSTATUSError
+        guest.set_username("artist")
+        guest.set_password("any")
+        guest.set_kerberos_state(credentials.DONT_USE_KERBEROS)
         self.share = share = libsmb_samba_internal.Conn("127.0.0.1", "farm", settings, guest)
-        self.close, self.mkdir, self.rmdir, self.unlink = share.close, share.mkdir, share.rmdir, share.unlink
+        self.close, self.empty = share.close, self.create
+        self.mkdir, self.rmdir, self.unlink = share.mkdir, share.rmdir, share.unlink
 
     def open(self, path, writes=False, disposition=1):
         rights = 0xC0000000 if writes else 0x80000000
@@ -128,12 +133,10 @@ class Smb(Client):
         return self.open(path, writes=True, disposition=5)
 
     def read(self, file, offset=0):
-        try:
-            return self.share.read(file, offset, 1 << 19)
-        except self.error as error:
-            if error.args[0] != self.END_OF_FILE:
-                raise
-            return b""
+        return self.share.read(file, offset, 1 << 19)
+
+    def load(self, path):
+        return self.share.loadfile(path)
 
     def write(self, file, offset, data):
         self.share.write(file, data, offset)
@@ -147,3 +150,51 @@ class Smb(Client):
 
     def rename(self, old, new):
         self.share.rename(old, new, replace=True)
+
+
+class NfsLock:
+    """An exclusive lock on the first bytes of a file."""
+
+    def __init__(self, client, path):
+        self.client, self.file = client, client.open(path, writes=True)
+
+    def take(self):
+        self.client.call("lockf", self.file, 1, c_uint64(4))
+
+    def release(self):
+        self.client.call("lockf", self.file, 2, c_uint64(4))
+
+
+class SmbLock:
+    """The same over SMB. Samba's clients have no call for it, so this speaks just enough of [MS-SMB2] itself."""
+
+    NEGOTIATE, SESSION_SETUP, TREE_CONNECT, CREATE, LOCK = 0, 1, 3, 5, 10
+    GO_ON = 0xC0000016
+
+    def __init__(self, path):
+        self.line = socket.create_connection(("127.0.0.1", 445)).makefile("rwb")
+        self.number = self.tree = self.session = 0
+        self.call(self.NEGOTIATE, struct.pack("<HH32xH", 36, 1, 0x202))
+        for login in [struct.pack("<II16x", 1, 0x201), struct.pack("<I48xI", 3, 0xA01)]:
+            self.call(self.SESSION_SETUP, struct.pack("<H10xHH8x", 25, 88, 8 + len(login)) + b"NTLMSSP\0" + login)
+        share, path = (text.replace("/", "\\").encode("utf-16le") for text in ["//127.0.0.1/farm", path])
+        self.call(self.TREE_CONNECT, struct.pack("<H2xHH", 9, 72, len(share)) + share)
+        how = struct.pack("<H22xI4xII4xHH8x", 57, 0xC0000000, 7, 1, 120, len(path))
+        self.file = self.call(self.CREATE, how + path)[64:80]
+
+    def call(self, command, body):
+        header = struct.pack("<4sH6xHH8xQ4xIQ16x", b"\xfeSMB", 64, command, 1, self.number, self.tree, self.session)
+        self.number += 1
+        self.line.write(struct.pack(">I", len(header + body)) + header + body)
+        self.line.flush()
+        reply = self.line.read(*struct.unpack(">I", self.line.read(4)))
+        status, self.tree, self.session = struct.unpack_from("<8xI24xIQ", reply)
+        if status not in (0, self.GO_ON):
+            raise RuntimeError(hex(status))
+        return reply[64:]
+
+    def take(self, how=0x12):
+        self.call(self.LOCK, struct.pack("<HH4x16sQQI4x", 48, 1, self.file, 0, 4, how))
+
+    def release(self):
+        self.take(how=0x4)

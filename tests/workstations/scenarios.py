@@ -10,10 +10,9 @@ import random
 import subprocess
 import sys
 import time
-from ctypes import c_uint64
 from pathlib import Path
 
-from clients import Nfs, Smb
+from clients import Nfs, NfsLock, Smb, SmbLock
 
 scenario, server, other_mount = sys.argv[1:]
 is_nfs = server.startswith("nfs://")
@@ -86,7 +85,9 @@ def works_on_a_scene():
             client.rename(f"{top}/wörk/scene", f"{top}/wörk/scene1")
         client.rename(f"{top}/wörk/scene@", f"{top}/wörk/scene")
         assert (shot / "wörk/scene").read_bytes() == client.load(f"{top}/wörk/scene") == scene
-    client.save(f"{top}/wörk/scene", b"in place")
+    file = client.empty(f"{top}/wörk/scene")
+    client.write(file, 0, b"in place")
+    client.close(file)
     client.rename(f"{top}/wörk", f"{top}/final")
     assert client.sizes(f"{top}/final") == {"scene": 8, "scene1": 300_000 - 3}
     frames = {f"beauty.{number:04}.exr": number for number in range(600)}
@@ -100,18 +101,14 @@ def works_on_a_scene():
 
 
 def meets_locks():
-    try_to_lock, unlock = 1, 2
     (shot / "database").write_bytes(b"rows")
-    job, file = open(shot / "database", "r+"), client.open(f"{top}/database", writes=True)
-    lock_in_job = lambda: fcntl.lockf(job, fcntl.LOCK_EX | fcntl.LOCK_NB, 4)
-    # To SMB every lock is mandatory.
-    use = (lambda: client.call("lockf", file, try_to_lock, c_uint64(4))) if is_nfs else (lambda: client.read(file))
-    use()
-    if is_nfs:
-        assert fails(lock_in_job)
-        client.call("lockf", file, unlock, c_uint64(4))
-    lock_in_job()
-    assert fails(use)
+    lock = NfsLock(client, f"{top}/database") if is_nfs else SmbLock(f"{top}/database")
+    with open(shot / "database", "r+") as job:
+        lock.take()
+        assert fails(lambda: fcntl.lockf(job, fcntl.LOCK_EX | fcntl.LOCK_NB, 4))
+        lock.release()
+        fcntl.lockf(job, fcntl.LOCK_EX | fcntl.LOCK_NB, 4)
+        assert fails(lock.take)
 
 
 def saves_until_told():
@@ -145,10 +142,12 @@ def loses_a_write():
     """Its write is lost with the node, so it must not be told that the file is saved. Other clients go on."""
     (shot / "scene").touch()
     file, neighbour = client.open(f"{top}/scene", writes=True), Smb(server)
+    # At the first write Samba also sets an attribute, which waits for the disk.
+    client.write(file, 0, b"old")
     pause("open")
     client.write(file, 0, b"lost")
     pause("written")
-    assert (shot / "scene").read_bytes() == b""
+    assert (shot / "scene").read_bytes() in (b"", b"old")
     assert fails(lambda: client.close(file))
     for other in [neighbour, Smb(server)]:
         other.save(f"{top}/scene", b"again")

@@ -65,9 +65,9 @@ pub struct Args {
     // is too slow. See `journal/decisions/rejoining.md`.
     #[arg(long, requires = "rejoin")]
     lazy_names: bool,
-    /// With --rejoin, on a node that runs NFS-Ganesha or Samba: kill a process that may have lost something, instead of
-    /// failing its calls. Its clients then wait for the server to start again, and repeat what was not saved.
-    // It turns errors for all clients into a pause, at the cost of a look into `/proc` for each open and each change. Off,
+    /// With --rejoin, on a node that runs NFS-Ganesha or Samba: make every change but a write durable before it returns,
+    /// and kill a process that may have lost something. Its clients then wait for a new server, and repeat their writes.
+    // It keeps what clients were told, at the cost of a commit in each create and a look into `/proc` for each change. Off,
     // since it stops one process and lets the rest of its script go on. Turn it on for a gateway that runs no jobs. See
     // `journal/decisions/gateways.md`.
     #[arg(long, requires = "rejoin", conflicts_with = "lazy_names")]
@@ -192,7 +192,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let care = Care {
             confirm_within: args.confirm_within,
             confirms_names: !args.lazy_names,
-            kills_losers: args.export,
+            is_exported: args.export,
         };
         let link = if args.rejoin { Some(Rc::new(Link::open(care).await?)) } else { None };
         match link.clone().zip(link.as_ref().and_then(|link| link.volume())) {

@@ -173,7 +173,7 @@ pub struct Barred(Rc<State>);
 struct State {
     tables: Rc<Tables>,
     connection: Connection,
-    /// See [`Care::kills_losers`](crate::Care::kills_losers).
+    /// See [`Care::is_exported`](crate::Care::is_exported).
     kills_losers: bool,
     list: RefCell<List>,
     /// By thread, whether it is barred and has nothing more to be told.
@@ -206,7 +206,7 @@ impl State {
         outcome
     }
 
-    /// Kills the processes of the `losers`, and bars only those. No call has been answered yet, so no client hears from them again.
+    /// Kills the processes of the `losers`, and bars only those. It comes before their calls fail, so no client hears of that.
     fn kill(&self, losers: &[Member]) -> Result<(), String> {
         List::for_losers(&Machine, losers, Vec::new())?;
         let processes = BTreeSet::from_iter(losers.iter().filter_map(|it| Some(Process::of(it.thread)?.id)));
@@ -264,6 +264,13 @@ impl Jobs for Barred {
             self.0.verdicts.take();
             Ok(())
         })
+    }
+
+    fn leave_in_doubt(&self, thread: u32) {
+        // A server would pass the error on. Its client repeats the call if it hears nothing.
+        if self.0.kills_losers {
+            _ = self.0.kill(&[self.member(thread)]);
+        }
     }
 
     fn is_any_barred(&self) -> bool {

@@ -46,8 +46,9 @@ pub struct Care {
     pub confirm_within: Duration,
     /// See [`Precautions::confirms_names`].
     pub confirms_names: bool,
-    /// Whether a process that may have lost something is killed, and the rest of its job left alone.
-    pub kills_losers: bool,
+    /// Whether a file server uses the mount. A process that may have lost something is then killed, and the rest of its job
+    /// left alone. See also [`Precautions::confirms_open_files`].
+    pub is_exported: bool,
 }
 
 /// The way to the supervisor, and what it has given this node.
@@ -138,11 +139,20 @@ impl Link {
     ) -> io::Result<()> {
         let tables =
             tables.or_else(|| Tables::open(self.memory).map(Rc::new)).ok_or_else(memory::other_layout)?;
-        let Care { confirm_within, confirms_names, kills_losers } = self.care;
+        let Care { confirm_within, confirms_names, is_exported } = self.care;
         let kernel_resends = kernel_resends(first_request, options);
-        let jobs = Box::new(Barred::from_tables(tables.clone(), mountpoint.connection(), kills_losers)?);
+        let jobs = Box::new(Barred::from_tables(tables.clone(), mountpoint.connection(), is_exported)?);
         adapter
-            .keep_tables(tables, jobs, Precautions { confirm_within, confirms_names, kernel_resends })
+            .keep_tables(
+                tables,
+                jobs,
+                Precautions {
+                    confirm_within,
+                    confirms_names,
+                    confirms_open_files: is_exported,
+                    kernel_resends,
+                },
+            )
             .await;
         Ok(())
     }

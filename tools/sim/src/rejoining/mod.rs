@@ -117,7 +117,12 @@ impl Seat {
         memory.iter().for_each(|word| word.store(0, Relaxed));
         // A longer time leaves more to lose.
         let confirm_within = Duration::from_millis(pick(&[5, 300]));
-        let precautions = Precautions { confirm_within, confirms_names: one_in(2), kernel_resends: true };
+        let precautions = Precautions {
+            confirm_within,
+            confirms_names: one_in(2),
+            confirms_open_files: false,
+            kernel_resends: true,
+        };
         let (features, barred, is_served, is_upgraded, told_to_hand_over, rejoins) = Default::default();
         let kernel = Kernel::mount(programs, settings);
         Rc::new(Self {

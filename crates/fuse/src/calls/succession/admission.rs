@@ -208,6 +208,7 @@ impl Adapter {
             && let Some(mark) = half_made.remove(&admitted.unique)
         {
             admitted.mark.set(Some(mark));
+            succession.jobs.leave_in_doubt(request.header.thread);
             return Some(Errno::IO);
         }
         if !self.has_barred_jobs() || matches!(kind, Kind::Release | Kind::WriteBack) {

@@ -59,6 +59,9 @@ pub trait Jobs {
     /// Bars the jobs of the `losers`. It fails, with the reason, if one of them cannot be kept from the mount.
     fn bar(&self, losers: Vec<Member>) -> LocalBoxFuture<'_, Result<(), String>>;
 
+    /// Notes that the call of `thread` is about to fail, since the last node may or may not have carried it out.
+    fn leave_in_doubt(&self, _thread: u32) {}
+
     /// Whether any job is barred.
     fn is_any_barred(&self) -> bool;
 
@@ -89,6 +92,8 @@ pub struct Precautions {
     pub confirm_within: Duration,
     /// Whether every change but a write is durable before it returns.
     pub confirms_names: bool,
+    /// Whether that holds even for a file that is open for writing. A file server reports its creation, and does not close it.
+    pub confirms_open_files: bool,
     /// Whether the kernel can send the requests of an earlier process again, as it can from Linux 6.9.
     pub kernel_resends: bool,
 }
@@ -154,6 +159,11 @@ impl Adapter {
     /// Whether some callers must be refused, so that no other thread may answer a request.
     pub fn has_barred_jobs(&self) -> bool {
         self.succession.get().is_some_and(|it| it.jobs.is_any_barred() || it.has_barred_descriptors.get())
+    }
+
+    /// Whether a change may be left for the close of a descriptor to make durable.
+    pub(super) fn relies_on_close(&self) -> bool {
+        self.succession.get().is_none_or(|it| !it.precautions.confirms_open_files)
     }
 
     /// Whether other threads may have requests and replies in hand. Only the kernel could tell a successor of those.
