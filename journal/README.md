@@ -69,6 +69,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [fsck-in-bounded-memory](decisions/fsck-in-bounded-memory.md): sums as a sieve, before the walk that remembers.
 - [scrub](decisions/scrub.md): read with no lock, and again with one before reporting.
 - [quotas](decisions/quotas.md): a label in each inode, counters for each slot, and allowances.
+- [trash](decisions/trash.md): removed files stay where they are, and records keep them as names do.
 - [salvage](decisions/salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
 
 ### The kernel and the disk

@@ -13,6 +13,7 @@ mod quotas;
 mod scrub;
 mod status;
 mod torture;
+mod trash;
 mod unmounting;
 mod watching;
 mod wrong_disk;

@@ -14,6 +14,8 @@
 //! | `format-2-quotas` | `quotas`, and one on `shots` whose counters are in the journals; the flags of `racks` and `early-fences` |
 //! | `format-2-quotas-half-repaired` | those with the mark of an unfinished repair |
 //! | `format-2-checksums` | `checksums` in roots and in leaves, some of them unknown, and a file whose data fails one |
+//! | `format-2-trash` | `trash`, and one on `attic` that has a tree, and a name of a file that has another |
+//! | `format-2-trash-half-repaired` | those with the mark of an unfinished repair |
 //! | `format-2-wide` | over 1,024 slots, the traits of `racks`, and the terms of `early-fences` |
 //!
 //! When the format gains a feature, teach `freeze_a_volume` to use it, and add a volume:
@@ -62,6 +64,12 @@ const BEFORE_HOLES: &str = r#"
     for piece in $(seq 0 2 400); do printf %4000s $piece | dd of=punched bs=4096 seek=$piece conv=notrunc status=none; done
     cp punched punched.due; dd if=/dev/zero of=punched.due bs=1000 seek=1 count=1638 conv=notrunc status=none
     cp zeroed zeroed.due; dd if=/dev/zero of=zeroed.due bs=1000 seek=1 count=30 conv=notrunc status=none
+"#;
+
+/// Has both nodes put something in the trash.
+const DISCARD: &str = r#"
+    mkdir -p 0/attic/old/take; seq 5000 >0/attic/old/take/frame; echo kept >0/attic/master; ln 0/attic/master 0/attic/old
+    rm 1/attic/old/take/frame; rm -r 0/attic/old
 "#;
 
 /// What each node is killed in.
@@ -204,6 +212,10 @@ fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
                 "51200 1000 2\n"
             );
         }
+        if farm.path(0, "attic").exists() {
+            farm.must(["trash", "restore", farm.path(0, "attic/old").to_str().unwrap()]);
+            farm.shell("cd 0/attic; seq 5000 | cmp - old/take/frame; test master -ef old/master");
+        }
         farm.shell("cd 0; seq 9000 >>blocks; mv sparse shots/010; rm -r wide; seq 9000 >new");
         farm.finish();
     });
@@ -241,6 +253,12 @@ fn freeze_a_volume() {
     farm.shell(BEFORE_HOLES);
     farm.shell(POPULATE);
     farm.must(["quota", "set", farm.path(0, "shots").to_str().unwrap(), "--bytes", "50M", "--files", "1000"]);
+    let attic = farm.path(0, "attic");
+    fs::create_dir(&attic).unwrap();
+    farm.must(["trash", "enable", attic.to_str().unwrap(), "--keep", "99y", "--min-age", "0"]);
+    farm.must(["quota", "set", attic.to_str().unwrap(), "--files", "9"]);
+    farm.shell(DISCARD);
+    wait_until("the sweep", || farm.shell("df --output=iused 0/attic | tail -1 | xargs") == "1\n");
     fs::write(farm.path(0, "orphan"), contents(0, 5000)).unwrap();
     let orphan = File::open(farm.path(0, "orphan")).unwrap();
     fs::remove_file(farm.path(0, "orphan")).unwrap();

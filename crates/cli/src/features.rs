@@ -50,7 +50,9 @@ type Choice = Vec<Feature>;
 fn parse(text: &str) -> Result<Choice, String> {
     let one = |name: &str| match name.trim().eq_ignore_ascii_case("all") {
         true => Ok(Feature::ALL.to_vec()),
-        false => name.parse().map(|feature| vec![feature]),
+        false => {
+            name.parse().map(|feature: Feature| feature.prerequisite().into_iter().chain([feature]).collect())
+        }
     };
     // In `a, b` the shell leaves the comma at the end of a word.
     let choices: Result<Vec<Choice>, String> = text.trim_matches([',', ' ']).split(',').map(one).collect();

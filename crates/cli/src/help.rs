@@ -6,7 +6,7 @@ const GROUPS: [(&str, &[&str]); 4] = [
     ("To try it", &["up"]),
     (
         "To run a volume",
-        &["check-disk", "mkfs", "mount", "status", "top", "quota", "scrub", "grow", "features"],
+        &["check-disk", "mkfs", "mount", "status", "top", "quota", "trash", "scrub", "grow", "features"],
     ),
     ("When something is wrong", &["fence", "fsck", "inspect"]),
     ("To test and package it", &["disk", "bench", "measure", "torture", "manual"]),

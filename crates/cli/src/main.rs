@@ -26,6 +26,7 @@ mod size;
 mod status;
 mod top;
 mod torture;
+mod trash;
 mod up;
 
 use std::process::ExitCode;
@@ -67,6 +68,7 @@ enum Command {
     Status(status::Args),
     Top(top::Args),
     Torture(torture::Args),
+    Trash(trash::Args),
     Up(up::Args),
 }
 
@@ -90,6 +92,7 @@ impl Command {
             Command::Status(args) => status::run(args),
             Command::Top(args) => top::run(args),
             Command::Torture(args) => torture::run(args),
+            Command::Trash(args) => trash::run(args),
             Command::Up(args) => up::run(args),
         }
     }

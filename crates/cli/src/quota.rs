@@ -98,28 +98,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 fn set(dir: &Path, change: LimitChange) -> Result<()> {
     let value = json!(change).to_string();
-    change_quota(dir, || setxattr(dir, QUOTA_ATTRIBUTE, value.as_bytes(), XattrFlags::empty()))?;
-    let counted = wait_for("counting the files; that goes on if this command is interrupted", || {
-        let quota =
-            read(dir)?.into_iter().find(|quota| quota.is_here).context("it has been removed meanwhile")?;
-        Ok((quota.state != QuotaState::Adding).then_some(quota))
-    })?;
+    let counted = Labels::of(dir, explain)?
+        .add(|| setxattr(dir, QUOTA_ATTRIBUTE, value.as_bytes(), XattrFlags::empty()))?;
     Ok(print(describe(vec![counted]))?)
 }
 
 fn remove(dir: &Path) -> Result<()> {
-    change_quota(dir, || removexattr(dir, QUOTA_ATTRIBUTE))?;
-    wait_for("handing the files back; that goes on if this command is interrupted", || {
-        Ok(read(dir)?
-            .iter()
-            .all(|quota| !(quota.is_here && quota.state == QuotaState::Removing))
-            .then_some(()))
-    })
+    Labels::of(dir, explain)?.remove(|| removexattr(dir, QUOTA_ATTRIBUTE))
 }
 
 fn show(dir: &Path, as_json: bool) -> Result<()> {
-    expect_volume(dir)?;
-    let mut quotas = read(dir)?;
+    let mut quotas = Labels::of(dir, explain)?.read()?;
+    quotas.retain(|quota| !quota.is_only_for_trash);
     quotas.sort_by_cached_key(|it| (it.path.is_none(), it.path.clone().map(PathBuf::from)));
     let object = |quota: &QuotaReport| {
         json!({
@@ -139,27 +129,63 @@ fn show(dir: &Path, as_json: bool) -> Result<()> {
     }?)
 }
 
-/// Makes `call`, as soon as no other quota is being added or removed.
-fn change_quota(dir: &Path, call: impl Fn() -> rustix::io::Result<()>) -> Result<()> {
-    expect_volume(dir)?;
-    wait_for("waiting until another quota has been added or removed", || match call() {
-        Err(Errno::BUSY) => Ok(None),
-        outcome => outcome.map(Some).map_err(explain),
-    })
+/// The records of the trees around one directory, which quotas share with the trash.
+pub struct Labels<'a> {
+    dir: &'a Path,
+    explain: fn(Errno) -> anyhow::Error,
 }
 
-/// The quotas on, above and below `dir`.
-fn read(dir: &Path) -> Result<Vec<QuotaReport>> {
-    let (mut quotas, mut value) = (Vec::new(), vec![0; 64 << 10]);
-    loop {
-        let length =
-            getxattr(dir, format!("{QUOTA_ATTRIBUTE}.{}", quotas.len()), &mut value[..]).map_err(explain)?;
-        for line in str::from_utf8(&value[..length])?.lines() {
-            if line.is_empty() {
-                return Ok(quotas);
+impl<'a> Labels<'a> {
+    pub fn of(dir: &'a Path, explain: fn(Errno) -> anyhow::Error) -> Result<Self> {
+        expect_volume(dir).map(|()| Self { dir, explain })
+    }
+
+    /// Makes a `call` that may give the directory a record, and returns that once its files are labelled.
+    pub fn add(&self, call: impl Fn() -> rustix::io::Result<()>) -> Result<QuotaReport> {
+        self.change(call)?;
+        wait_for("counting the files; that goes on if this command is interrupted", || {
+            let quota = self
+                .read()?
+                .into_iter()
+                .find(|quota| quota.is_here)
+                .context("it has been removed meanwhile")?;
+            Ok((quota.state != QuotaState::Adding).then_some(quota))
+        })
+    }
+
+    /// Makes a `call` that may take its record away, and waits until that is done.
+    pub fn remove(&self, call: impl Fn() -> rustix::io::Result<()>) -> Result<()> {
+        self.change(call)?;
+        wait_for("handing the files back; that goes on if this command is interrupted", || {
+            Ok(self
+                .read()?
+                .iter()
+                .all(|quota| !(quota.is_here && quota.state == QuotaState::Removing))
+                .then_some(()))
+        })
+    }
+
+    /// The records on, above and below the directory.
+    pub fn read(&self) -> Result<Vec<QuotaReport>> {
+        let (mut quotas, mut value) = (Vec::new(), vec![0; 64 << 10]);
+        loop {
+            let name = format!("{QUOTA_ATTRIBUTE}.{}", quotas.len());
+            let length = getxattr(self.dir, name, &mut value[..]).map_err(self.explain)?;
+            for line in str::from_utf8(&value[..length])?.lines() {
+                if line.is_empty() {
+                    return Ok(quotas);
+                }
+                quotas.push(serde_json::from_str(line)?);
             }
-            quotas.push(serde_json::from_str(line)?);
         }
+    }
+
+    /// Makes `call`, as soon as no other quota is being added or removed.
+    fn change(&self, call: impl Fn() -> rustix::io::Result<()>) -> Result<()> {
+        wait_for("waiting until another quota has been added or removed", || match call() {
+            Err(Errno::BUSY) => Ok(None),
+            outcome => outcome.map(Some).map_err(self.explain),
+        })
     }
 }
 
@@ -198,7 +224,7 @@ fn only_mount_point() -> Result<PathBuf> {
     }
 }
 
-fn explain(errno: Errno) -> anyhow::Error {
+pub fn explain(errno: Errno) -> anyhow::Error {
     match errno {
         Errno::PERM => anyhow!("only root may; `df` in a directory shows its limit to anyone"),
         Errno::NODATA => {

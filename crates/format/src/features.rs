@@ -23,6 +23,9 @@ const UNFINISHED_REPAIR: U64 = U64::new(1);
 /// Among the read-only features: the root may point to a quota file. Without it, a mount need not look.
 const QUOTA_FILE: U64 = U64::new(4);
 
+/// Among the read-only features: files may be kept in the [trash](crate::trash). Without it, a mount need not look.
+const TRASH: U64 = U64::new(8);
+
 /// Among the incompatible features: a repair has moved coordinating sectors (see `moved`).
 pub(crate) const MOVED_SECTORS: U64 = U64::new(1);
 
@@ -52,6 +55,8 @@ pub enum Feature {
     Quotas,
     /// Files have [checksums](crate::sums) of their data, which every node then keeps right.
     Checksums,
+    /// A quota may ask for a [trash](crate::trash), in which every node then keeps what it removes from that tree.
+    Trash,
 }
 
 /// What there is to know of a [`Feature`].
@@ -78,6 +83,7 @@ impl Feature {
         Self::Racks,
         Self::Quotas,
         Self::Checksums,
+        Self::Trash,
     ];
 
     /// Its name, its gain and its numbers.
@@ -110,6 +116,7 @@ impl Feature {
             Self::Quotas => {
                 ("quotas", 16, 10, "`allmend quota set` can limit the space and the files of a tree")
             }
+            Self::Trash => ("trash", 18, 11, "`allmend trash` can bring back what was removed from a tree"),
             Self::Racks => (
                 "racks",
                 13,
@@ -124,6 +131,11 @@ impl Feature {
             ),
         };
         About { name, gain, protocol, bit }
+    }
+
+    /// The one without which it is of no use.
+    pub fn prerequisite(self) -> Option<Self> {
+        (self == Self::Trash).then_some(Self::Quotas)
     }
 
     const fn mask(self) -> u64 {
@@ -172,7 +184,7 @@ impl Features {
                 | MOVED_SUPERBLOCK.get()
                 | WIDE.get(),
         ),
-        read_only: QUOTA_FILE,
+        read_only: U64::new(QUOTA_FILE.get() | TRASH.get()),
         ..Self::OF_NEW_VOLUMES
     };
 
@@ -215,6 +227,17 @@ impl Features {
     pub fn allow_quota_file(&mut self) {
         assert!(self.is_active(Feature::Quotas));
         self.read_only |= QUOTA_FILE;
+    }
+
+    /// Whether any tree has ever had a trash, or was about to.
+    pub fn may_have_trash(self) -> bool {
+        self.read_only & TRASH != U64::ZERO
+    }
+
+    /// Comes before the first tree gets a trash.
+    pub fn allow_trash(&mut self) {
+        assert!(self.is_active(Feature::Trash));
+        self.read_only |= TRASH;
     }
 
     /// Fails unless this program can make sense of a volume that has these features.

@@ -63,8 +63,15 @@ pub struct Inode {
     pub quota: Label,
     /// For the top of a quota's tree, that quota.
     pub inner_quota: Label,
+    /// In the root, the trash file. In any other directory, the time that it gets back if it is restored.
+    pub(crate) for_trash: [u8; 16],
     /// Room for later [`Features`](crate::Features). It is zeros in a new inode, and otherwise left as found.
-    spare: [u8; 59],
+    spare: [u8; 36],
+    /// How many records of the [trash](crate::trash) refer to it.
+    pub records: U32,
+    /// For a directory, the tree whose trash last got one of its names.
+    pub trash_below: Label,
+    last_spare: u8,
     pub(crate) quota_file: FileId,
 }
 
@@ -117,8 +124,16 @@ pub enum Flag {
     KeepsSpace = 128,
     /// A quota is being added or removed, and some of the directory's entries may not have its new label yet.
     Relabelling = 256,
+    /// It has no name, nobody has it open and no ledger need list it. Only its records keep it.
+    Trashed = 512,
     /// It has lost its last execute bit, and nobody has since found that no node runs it.
     WasProgram = 1024,
+    /// Its tree has notes of removed names, which are still to be filed in the trash. A ledger lists it.
+    Noted = 1 << 16,
+    /// It is a bin of the trash, or the file that lists those.
+    Bin = 1 << 17,
+    /// The directory has come back from the trash.
+    Restored = 1 << 18,
 }
 
 impl Inode {

@@ -5,6 +5,8 @@
 //! | [`CONTENT`] | mappings, by last block | chunks, by number | entries, by hash of name |
 //! | [`RECEIPTS`] | [checksums](crate::sums), under [`SUMS`] | | receipts, by slot and lane |
 //! | [`XATTRS`] | extended attributes, by hash of name | the same | the same |
+//!
+//! The last of the [`RECEIPTS`] keys are for any file's [notes](crate::trash::NOTES).
 
 use std::ops::RangeInclusive;
 

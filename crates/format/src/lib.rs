@@ -29,6 +29,7 @@ pub mod slot;
 pub mod sums;
 mod superblock;
 mod traits;
+pub mod trash;
 pub mod view;
 
 pub use block::{Block, BlockKind, Damage};

@@ -11,11 +11,12 @@ use std::num::NonZeroU16;
 use std::ops::{Add, AddAssign, Neg, Sub, SubAssign};
 
 use serde::{Deserialize, Serialize};
-use zerocopy::little_endian::{I64, U16, U64};
+use zerocopy::little_endian::{I64, U16, U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
 use crate::block::{BODY_BYTES, view, view_mut};
 use crate::inode::Inode;
+use crate::trash::Policy;
 use crate::{Block, Damage, FileId, Slot, Superblock};
 
 /// How many quotas one page counts.
@@ -37,6 +38,14 @@ impl QuotaId {
     /// Which of a slot's pages counts it.
     pub fn page(self) -> usize {
         self.index() / PAGE_QUOTAS
+    }
+
+    pub(crate) fn number(self) -> u16 {
+        self.0.get()
+    }
+
+    pub(crate) fn is_possible(self) -> bool {
+        self.page() < PAGES_MAX
     }
 
     fn index(self) -> usize {
@@ -187,6 +196,19 @@ pub struct Quota {
     pub limits: Limits,
     /// Where it is in its life.
     pub state: QuotaState,
+    /// What its tree's trash keeps, if it has one.
+    pub trash: Option<Policy>,
+    /// Whether nobody has set it as a quota, so that it ends with its trash.
+    pub is_only_for_trash: bool,
+}
+
+/// Follows a [`RawQuota`] that has a trash.
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct RawTrash {
+    keep_seconds: U32,
+    min_age_seconds: U32,
+    is_alone: u8,
 }
 
 #[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
@@ -208,30 +230,42 @@ impl Quota {
     }
 
     /// That attribute's value.
-    pub fn encode(&self) -> [u8; size_of::<RawQuota>()] {
+    pub fn encode(&self) -> Vec<u8> {
         let limit = |limit: Option<u64>| limit.unwrap_or(u64::MAX).into();
-        zerocopy::transmute!(RawQuota {
+        let quota = RawQuota {
             id: Some(self.id).into(),
             outer: self.outer.into(),
             top: self.top,
             blocks: limit(self.limits.blocks),
             files: limit(self.limits.files),
             state: self.state as u8,
-        })
+        };
+        let trash = self.trash.map(|policy| RawTrash {
+            keep_seconds: policy.keep_seconds.into(),
+            min_age_seconds: policy.min_age_seconds.into(),
+            is_alone: self.is_only_for_trash.into(),
+        });
+        [quota.as_bytes(), trash.as_slice().as_bytes()].concat()
     }
 
     /// Reads an attribute's value.
     pub fn decode(value: &[u8]) -> Result<Self, Damage> {
         let parse = || {
-            let raw = RawQuota::ref_from_bytes(value).ok()?;
+            let (raw, rest) = RawQuota::ref_from_prefix(value).ok()?;
+            let trash = if rest.is_empty() { None } else { Some(RawTrash::ref_from_bytes(rest).ok()?) };
             let limit = |limit: U64| Some(limit.get()).filter(|limit| *limit != u64::MAX);
             let states = [QuotaState::Adding, QuotaState::Active, QuotaState::Removing, QuotaState::Retired];
             Some(Self {
-                id: raw.id.get().filter(|id| id.page() < PAGES_MAX)?,
+                id: raw.id.get().filter(|id| id.is_possible())?,
                 top: Some(raw.top).filter(|top| top.is_directory())?,
                 outer: raw.outer.get(),
                 limits: Limits { blocks: limit(raw.blocks), files: limit(raw.files) },
                 state: states.into_iter().find(|state| *state as u8 == raw.state)?,
+                trash: trash.map(|it| Policy {
+                    keep_seconds: it.keep_seconds.get(),
+                    min_age_seconds: it.min_age_seconds.get(),
+                }),
+                is_only_for_trash: trash.is_some_and(|it| it.is_alone != 0),
             })
         };
         parse().ok_or(Damage::Malformed("it records an impossible quota"))

@@ -33,6 +33,8 @@ pub enum Lock {
     Unmapping,
     /// The turn to relabel a quota's tree (see `admin::quotas`). Nobody waits for it.
     Relabelling,
+    /// The turn to empty the trash early (see `trash::expiry`). Nobody waits for it.
+    Trash,
     /// Nothing. A node pins it while its kernel has the directory with this inode (see `names::moves`), or has the
     /// program with it open for writing (see `data::running`).
     Presence(BlockAddr),
@@ -49,6 +51,7 @@ impl fmt::Display for Lock {
             Self::File(file) => write!(f, "file inode {file}"),
             Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
             Self::Relabelling => write!(f, "counting the files of a quota"),
+            Self::Trash => write!(f, "emptying the trash"),
             Self::Growth => write!(f, "growing the volume"),
             Self::Unmapping => write!(f, "giving space back to the disk"),
             Self::Presence(inode) => write!(f, "the list of nodes that are present in inode {inode}"),
@@ -67,7 +70,7 @@ impl Lock {
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
             Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) | Self::Unmapping => None,
-            Self::Relabelling | Self::Presence(_) | Self::Pages(_) => None,
+            Self::Relabelling | Self::Trash | Self::Presence(_) | Self::Pages(_) => None,
         }
     }
 
@@ -89,6 +92,7 @@ impl Lock {
             10 => Self::Presence(BlockAddr(key.id)),
             20 => Self::Pages(BlockAddr(key.id)),
             23 => Self::Relabelling,
+            36 => Self::Trash,
             _ => return None,
         })
     }
@@ -111,6 +115,7 @@ impl Lock {
             Self::Group(group) => plain(6, group.0.into()),
             Self::Advisory(inode) => plain(7, inode.0),
             Self::Relabelling => plain(23, 0),
+            Self::Trash => plain(36, 0),
             Self::Growth => plain(8, 0),
             Self::Unmapping => plain(9, 0),
             Self::Presence(inode) => plain(10, inode.0),

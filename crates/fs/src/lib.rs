@@ -13,7 +13,7 @@
 //! | `Volume` | `volume` | verified reads, questions to other nodes, turns for background work |
 //! | `Allocator` | `space` | free space and orphans, and the allowances of `quota` |
 //! | `InodeCache` | `inode` | locked inodes, their trees, and transactions |
-//! | [`Fs`] | `data`, `names`, `advisory`, `admin` | the calls |
+//! | [`Fs`] | `data`, `names`, `advisory`, `trash`, `admin` | the calls |
 //!
 //! A call whose name ends in `_for` checks the rights of its [`Caller`]. The others act as root.
 //!
@@ -49,6 +49,7 @@ mod silent;
 mod space;
 mod stats;
 mod sweep;
+mod trash;
 mod types;
 mod volume;
 mod xattr;
@@ -65,7 +66,8 @@ use serde::de::DeserializeOwned;
 
 pub use acl::acl_of_mode;
 pub use admin::{
-    FileAtRest, GroupAtRest, LimitChange, NewLimit, QuotaReport, Statfs, order_features, order_growth,
+    FileAtRest, GroupAtRest, LimitChange, NewLimit, PolicyChange, QuotaReport, Statfs, order_features,
+    order_growth,
 };
 pub use advisory::{Bequest, Claim, LOCKS_PER_USER_MAX, Locker, TRUST_TIME};
 pub use allmend_format::inode::{FileKind, Time};
@@ -86,6 +88,9 @@ pub use silent::PagesPin;
 pub use space::Unmapping;
 pub use space::read_usage;
 pub use stats::{FsStats, Stats};
+pub use trash::{
+    Obstacle, TRASH_FULL_PERCENT, TrashAction, TrashEvent, TrashItem, TrashJob, TrashPlace, TrashQuery,
+};
 pub use types::*;
 
 /// A mounted volume.
@@ -103,6 +108,7 @@ pub struct Fs {
     /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.
     serials: [Cell<u32>; 2],
     freed: freed::Freed,
+    trash: trash::Trash,
     new_users: new_users::NewUsers,
     arrivals: data::Arrivals,
     unregistered: data::Unregistered,

@@ -142,6 +142,7 @@ impl Fs {
             advisory: Default::default(),
             serials: [0, 1].map(Cell::new),
             freed: Default::default(),
+            trash: Default::default(),
             new_users: Default::default(),
             arrivals: Default::default(),
             unregistered: Default::default(),
@@ -168,6 +169,7 @@ impl Fs {
         self.open_quotas().await?;
         self.open_ledger().await?;
         self.serve_reclaims();
+        self.serve_trash();
         if self.disk.raw().capabilities().await.map_or(true, |it| it.unmap) {
             let tasks = [
                 env::spawn(self.allocator().share_reserves()),
@@ -187,6 +189,8 @@ impl Fs {
             env::spawn(self.allocator().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),
             env::spawn(self.clone().tend_quotas()),
+            env::spawn(self.clone().file_notes()),
+            env::spawn(self.clone().tend_trash()),
             env::spawn(self.clone().catch_up_on_extensions()),
         ]);
         Ok(())

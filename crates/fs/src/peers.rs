@@ -55,6 +55,9 @@ pub const QUOTA_POLL: Channel = Channel(145);
 /// Read the quota file again.
 pub const QUOTAS_CHANGED: Channel = Channel(146);
 
+/// File all your notes for the trash. Have you?
+pub const FILE_NOTES: Channel = Channel(210);
+
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 

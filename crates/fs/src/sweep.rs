@@ -24,6 +24,10 @@ impl space::Files for Fs {
         Box::pin(self.write_back_for_round())
     }
 
+    fn give_up_trash(&self, blocks: u64) -> LocalBoxFuture<'_, Result<bool>> {
+        Box::pin(self.call_in_trash(blocks))
+    }
+
     fn try_lock(&self, file: FileId) -> Option<Guard> {
         self.lock_at_once(file)
     }
@@ -52,10 +56,17 @@ impl Fs {
         if fields.has(Flag::Trimming) {
             edit.finish_trimming(locked).await?;
         } else if let Some(bytes) = fields.unfinished_hole()
-            && (fields.links != 0 || self.is_open_anywhere(locked).await?)
+            && (fields.links != 0 || fields.is_kept() || self.is_open_anywhere(locked).await?)
         {
             self.finish_hole(&mut edit, locked, bytes).await?;
-        } else if fields.links != 0 {
+        } else if fields.has(Flag::Noted) {
+            if !self.is_out_of_space() {
+                self.have_filed(file);
+                return Ok(Outcome::Unfiled);
+            }
+            env::reached("a full volume kept a file out of the trash");
+            edit.take_note().await?;
+        } else if fields.links != 0 || fields.has(Flag::Trashed) {
             edit.fate = Fate::Unlisted;
         } else if self.is_open_anywhere(locked).await? {
             env::reached("an orphan was still open");
@@ -67,6 +78,10 @@ impl Fs {
         } else if !fields.has(Flag::Deleting) && self.is_spared(file) {
             env::reached("an orphan was spared for a successor");
             return Ok(Outcome::InDoubt);
+        } else if fields.is_kept() && locked.has_unwritten() {
+            // A failure is counted in the inode.
+            _ = self.write_back(locked).await;
+            return Ok(Outcome::Progress);
         } else {
             if fields.has(Flag::Described) {
                 let Some(guard) = self.try_end_access(file).await? else { return Ok(Outcome::InUse) };
@@ -75,7 +90,10 @@ impl Fs {
             self.outlast_early_writes(locked).await;
             last = (!fields.has(Flag::Deleting)).then(|| self.last_fields(locked));
             edit.fields().set(Flag::Deleting, true);
-            if edit.empty().await? {
+            if fields.is_kept() {
+                edit.leave_in_trash();
+                locked.contents.take();
+            } else if edit.empty().await? {
                 edit.fate = Fate::Deleted;
             }
         }

@@ -18,7 +18,7 @@ use crate::silent::restart_if_void;
 use crate::space::Reservation;
 use crate::{Caller, Error, Fs, Permissions, READ, Result, Root, SetXattr, WRITE, acl, peers};
 
-const CAPABILITIES: &[u8] = b"security.capability";
+pub(crate) const CAPABILITIES: &[u8] = b"security.capability";
 
 /// Linux passes on no longer a list of names than this (`XATTR_LIST_MAX`).
 const LIST_BYTES_MAX: usize = 64 << 10;

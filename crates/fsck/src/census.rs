@@ -19,6 +19,7 @@ use crate::contents::{Contents, Item};
 use crate::data;
 use crate::finding::Findings;
 use crate::sieve::Sifted;
+use crate::trash::Reference;
 use crate::volume::{Fault, Fetched, READS_IN_FLIGHT, Volume, expect, runs};
 use crate::{Problem, Result, tree};
 
@@ -47,6 +48,19 @@ pub(crate) struct File {
     /// The quota that it is charged to, and the one whose top it is.
     pub quota: Option<QuotaId>,
     pub inner_quota: Option<QuotaId>,
+    /// How many records of the trash it counts, and how many have been found.
+    pub records: u32,
+    pub references: u32,
+    pub is_trashed: bool,
+    pub is_bin: bool,
+    pub has_notes: bool,
+}
+
+impl File {
+    /// Whether it needs neither a name nor a ledger's listing, because the trash has it.
+    pub fn is_held_by_trash(&self) -> bool {
+        (self.is_trashed || self.is_bin) && self.references > 0
+    }
 }
 
 /// A directory entry, without its name.
@@ -67,6 +81,7 @@ pub(crate) struct Census {
     /// The files from this one on have not been read.
     unread: usize,
     pub names: Vec<Name>,
+    pub references: Vec<Reference>,
     pub claims: Vec<Claim>,
     /// What each directory takes for its parent.
     pub parents: FxHashMap<FileNumber, FileId>,
@@ -110,6 +125,11 @@ impl Census {
                 listed: false,
                 quota: None,
                 inner_quota: None,
+                records: 0,
+                references: 0,
+                is_trashed: false,
+                is_bin: false,
+                has_notes: false,
             });
             FileNumber(self.files.len() as u32 - 1)
         })
@@ -193,6 +213,9 @@ impl Census {
         file.trimming = inode.has(Flag::Trimming);
         file.has_unfinished_hole = inode.unfinished_hole().is_some();
         (file.quota, file.inner_quota) = (inode.quota.get(), inode.inner_quota.get());
+        file.records = inode.records.get();
+        [file.is_trashed, file.is_bin, file.has_notes] =
+            [Flag::Trashed, Flag::Bin, Flag::Noted].map(|it| inode.has(it));
         if let Some(id) = inode.quota.get() {
             *self.charged.entry(id).or_default() += Amount::of(inode);
         }
@@ -210,10 +233,16 @@ impl Census {
         }
         if is_root {
             self.quota_file = inode.quota_file().map(|file| self.enrol(file));
+            inode.trash_file().inspect(|file| self.refer(number, *file, true));
         } else {
             self.claims.push(Claim::new(block.addr().into(), Claimant::Metadata(number)));
         }
         Some(block)
+    }
+
+    fn refer(&mut self, from: FileNumber, to: FileId, is_to_bin: bool) {
+        let to = self.enrol(to);
+        self.references.push(Reference { from, to, is_to_bin });
     }
 
     fn record_item(&mut self, owner: FileNumber, item: Item<'_>) {
@@ -234,6 +263,8 @@ impl Census {
                 });
             }
             Item::Bytes(..) | Item::Sums(_) => {}
+            Item::Record(to, ..) if self.sifted.has_counted(self[owner].id, to.file) => {}
+            Item::Record(to, ..) => self.refer(owner, to.file, to.is_bin),
         }
     }
 }

@@ -12,6 +12,7 @@ use allmend_format::item::{
     XATTR_PLACE_KEYS, XATTRS, xattr_keys,
 };
 use allmend_format::sums::Sums;
+use allmend_format::trash::{NOTES, Removal, Stamp, decode_bin};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock};
 
 use crate::Problem;
@@ -27,8 +28,27 @@ pub(crate) enum Item<'a> {
     Sums(Sums),
     /// An entry, and its key unless it needs another key or another name.
     Entry(DirEntry<'a>, Option<u64>),
-    /// A chunk of inline bytes, a part of an extended attribute, or a receipt.
+    /// An item of a bin or of the trash file, with its key and value.
+    Record(Referent, u64, &'a [u8]),
+    /// A chunk of inline bytes, a part of an extended attribute, a receipt or a note.
     Bytes(u64, &'a [u8]),
+}
+
+/// The file that an [`Item::Record`] keeps.
+#[derive(Clone, Copy)]
+pub(crate) struct Referent {
+    pub file: FileId,
+    pub is_bin: bool,
+}
+
+impl Referent {
+    pub fn of(key: u64, value: &[u8]) -> Option<Self> {
+        if key <= u16::MAX.into() {
+            return decode_bin(value).ok().map(|file| Self { file, is_bin: true });
+        }
+        let removal = Removal::decode(value).ok().filter(|it| Stamp::in_key(key).key(it.tree) == key)?;
+        Some(Self { file: removal.file, is_bin: false })
+    }
 }
 
 /// How a file keeps its contents.
@@ -37,6 +57,7 @@ pub(crate) enum Layout {
     Mappings,
     Chunks,
     Entries,
+    Records,
     Nothing,
 }
 
@@ -45,6 +66,7 @@ impl Layout {
         match inode.kind() {
             FileKind::Directory => Self::Entries,
             FileKind::Symlink => Self::Chunks,
+            FileKind::Regular if inode.has(Flag::Bin) => Self::Records,
             FileKind::Regular if inode.has(Flag::Inline) => Self::Chunks,
             FileKind::Regular => Self::Mappings,
             _ => Self::Nothing,
@@ -100,6 +122,8 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         if inode.has(Flag::Inline) != (self.layout == Layout::Chunks)
             || (inode.has(Flag::Trimming) && self.layout != Layout::Mappings)
             || (inode.has(Flag::Deleting) && inode.links != 0)
+            || (inode.has(Flag::Trashed) && inode.links != 0)
+            || (inode.has(Flag::Bin) && (inode.links != 0 || self.layout != Layout::Records))
             || (inode.has(Flag::PreparedLink) && !self.could_have_a_name_in(inode.parent))
         {
             self.flaw(Problem::BadItem, format_args!("it has a flag that does not suit it"));
@@ -237,6 +261,7 @@ impl<Keep: FnMut(Item<'_>)> Visitor for Contents<'_, Keep> {
     fn item(&mut self, key: u64, value: &[u8]) {
         let item = match self.layout {
             _ if XATTRS.contains(&key) => self.xattr(key, value),
+            _ if NOTES.contains(&key) => Removal::decode(value).ok().map(|_| Item::Bytes(key, value)),
             Layout::Entries if RECEIPTS.contains(&key) => {
                 Receipt::decode(value).ok().map(|_| Item::Bytes(key, value))
             }
@@ -245,6 +270,7 @@ impl<Keep: FnMut(Item<'_>)> Visitor for Contents<'_, Keep> {
             Layout::Mappings => self.mapping(key, value),
             Layout::Entries => self.entry(key, value),
             Layout::Chunks => self.chunk(key, value).inspect(|_| self.size += value.len() as u64),
+            Layout::Records => Referent::of(key, value).map(|to| Item::Record(to, key, value)),
             Layout::Nothing => None,
         };
         match item {

@@ -75,6 +75,8 @@ pub enum Problem {
     UnfinishedRepair,
     /// A block of a file's data cannot be read, or fails its checksum. Only a scrub looks, and a check of the data.
     BadData,
+    /// The trash's records and the files that it keeps do not agree.
+    Trash,
 }
 
 /// What a finding is about.

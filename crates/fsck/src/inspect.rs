@@ -14,6 +14,7 @@ use allmend_format::ledger::Entry;
 use allmend_format::quota::{Amount, PAGE_QUOTAS, QuotaId};
 use allmend_format::record::Record;
 use allmend_format::sums::Sums;
+use allmend_format::trash::{NOTES, Removal, decode_bin};
 use allmend_format::{
     BLOCK_BYTES, Block, BlockAddr, BlockKind, Features, FileId, GroupId, SEAL_BYTES, Slot, Superblock,
 };
@@ -139,6 +140,10 @@ fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
         Flag::Moving,
         Flag::Described,
         Flag::KeepsSpace,
+        Flag::Trashed,
+        Flag::Noted,
+        Flag::Bin,
+        Flag::Restored,
     ]
     .into_iter()
     .filter(|flag| inode.has(*flag))
@@ -168,10 +173,25 @@ fn attributes(block: &Block, out: &mut dyn Write) -> io::Result<()> {
     if let Some(file) = inode.quota_file() {
         writeln!(out, "quota file {file:?}")?;
     }
+    if let Some(trash) = inode.trash_file().filter(|_| inode.parent == file) {
+        writeln!(out, "trash file {trash:?}")?;
+    }
+    if inode.records != 0 {
+        writeln!(out, "records in the trash {}", inode.records)?;
+    }
     let time = |time: Time| format!("{}.{:09}", time.seconds(), time.nanos());
     let [born, accessed, modified, changed] =
         [inode.born, inode.accessed, inode.modified, inode.changed].map(time);
     writeln!(out, "born {born}, accessed {accessed}, modified {modified}, changed {changed}")
+}
+
+fn describe_removal(value: &[u8]) -> Option<String> {
+    let Removal { file, dir, time, remover, name, .. } = Removal::decode(value).ok()?;
+    Some(format!(
+        "{file:?} was \"{}\" in {dir:?} until {}, removed by {remover}",
+        name.escape_ascii(),
+        time.seconds()
+    ))
 }
 
 /// Prints a tree, a line for each item.
@@ -200,6 +220,7 @@ impl Listing<'_> {
                     sums.blocks().end - 1
                 )
             }
+            _ if NOTES.contains(&key) => describe_removal(value)?,
             _ if RECEIPTS.contains(&key) => format!("{:?}", Receipt::decode(value).ok()?),
             _ if !CONTENT.contains(&key) && key.is_multiple_of(XATTR_PLACE_KEYS) => {
                 format!("extended attribute \"{}\"", value.escape_ascii())
@@ -208,6 +229,9 @@ impl Listing<'_> {
             Layout::Entries => {
                 let DirEntry { file, kind, name } = DirEntry::decode(value).ok()?;
                 format!("\"{}\" -> {file:?}, {kind:?}", name.escape_ascii())
+            }
+            Layout::Records => {
+                describe_removal(value).or(decode_bin(value).ok().map(|bin| format!("bin {bin:?}")))?
             }
             Layout::Mappings => {
                 let Mapping { index, extent, written } = Mapping::decode(key, value, self.superblock).ok()?;

@@ -31,6 +31,7 @@ mod salvage;
 mod sieve;
 mod superblock;
 mod survey;
+mod trash;
 mod tree;
 mod unreadable;
 mod volume;

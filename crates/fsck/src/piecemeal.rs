@@ -75,7 +75,7 @@ impl Checker {
                 extents.push(addr.into());
             }
             Item::Mapping(mapping) => extents.push(mapping.extent),
-            Item::Entry(..) | Item::Bytes(..) | Item::Sums(_) => {}
+            Item::Entry(..) | Item::Bytes(..) | Item::Sums(_) | Item::Record(..) => {}
         });
         tree::walk(&self.0, inode, &mut contents).await?;
         findings.absorb(contents.finish());

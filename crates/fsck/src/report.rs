@@ -36,6 +36,8 @@ pub struct Usage {
     pub directories: u64,
     /// How many of them wait to be deleted or trimmed, which the next mount will do.
     pub orphans: u64,
+    /// How many of them only the trash keeps, its own files included.
+    pub in_trash: u64,
     /// The blocks that files have, their inodes among them, and the retired ones.
     pub used_blocks: u64,
     /// Blocks that are kept out of use because the disk would not write them.
@@ -74,11 +76,22 @@ impl fmt::Display for Report {
             writeln!(f, "node {node} had died: fenced it and replayed its journal")?;
         }
         write!(f, "{}", self.found)?;
-        let Usage { files, directories, orphans, used_blocks, retired_blocks, pooled_blocks, space_blocks } =
-            self.usage;
+        let Usage {
+            files,
+            directories,
+            orphans,
+            in_trash,
+            used_blocks,
+            retired_blocks,
+            pooled_blocks,
+            space_blocks,
+        } = self.usage;
         if self.walked {
             writeln!(f, "{files} files ({directories} directories, {orphans} orphans)")?;
             writeln!(f, "{used_blocks} of {space_blocks} blocks used, {pooled_blocks} free ones in pools")?;
+            if in_trash > 0 {
+                writeln!(f, "{in_trash} of the files belong to the trash")?;
+            }
             if retired_blocks > 0 {
                 writeln!(f, "{retired_blocks} blocks that the disk would not write are retired")?;
             }

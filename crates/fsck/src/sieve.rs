@@ -5,6 +5,8 @@
 //! must also have the parent that names it. Plain files are only added up. The others are *kept*, with the
 //! directories above them, and left to the census.
 //!
+//! The trash is walked likewise. Its bins are always kept, and a record counts as one of its file's names.
+//!
 //! It ends on any input: a plain directory is entered only from its parent, and a kept one only once.
 
 use std::cell::RefCell;
@@ -19,7 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rustc_hash::FxHashSet;
 
 use crate::Result;
-use crate::contents::{Contents, Item};
+use crate::contents::{Contents, Item, Layout, Referent};
 use crate::data;
 use crate::fingerprint::{Cells, Residue, Sums};
 use crate::tree::{self, Visitor};
@@ -41,6 +43,7 @@ pub(crate) struct Sifted {
     pub sums: Sums,
     pub files: Residue,
     pub directories: Residue,
+    pub in_trash: Residue,
     pub blocks: Residue,
     /// The files and the blocks with each label.
     pub charged: BTreeMap<QuotaId, [Residue; 2]>,
@@ -75,7 +78,9 @@ impl Sifted {
 struct Entry {
     directory: FileId,
     file: FileId,
-    kind: FileKind,
+    /// `None` for a record, whose `directory` is its bin.
+    kind: Option<FileKind>,
+    is_of_bin: bool,
 }
 
 /// What is still to be listed of a directory.
@@ -108,6 +113,11 @@ impl Sieve<'_> {
         let root = self.volume.superblock.root();
         if let Ok(block) = expect(self.volume.fetch_one(root.block()).await?, BlockKind::Inode, root) {
             self.enter_kept(&block);
+            let has_place = |file: &FileId| self.volume.superblock.group_of(file.block().into()).is_some();
+            if let Some(file) = block.inode().trash_file().filter(has_place) {
+                let entry = Entry { directory: root, file, kind: None, is_of_bin: true };
+                self.examine(entry, self.volume.fetch_one(file.block()).await?).await?;
+            }
         }
         while !self.state.borrow().unlisted.is_empty() {
             let batch = self.next_batch().await?;
@@ -144,10 +154,10 @@ impl Sieve<'_> {
             }
             has_place
         });
-        batch.sort_unstable_by_key(|entry| (entry.file.block(), entry.file));
+        batch.sort_unstable_by_key(|entry| (entry.file.block(), entry.file, entry.kind.is_none()));
         // A chain of directories that each name the next twice would double the work at every level.
         for pair in
-            batch.windows(2).filter(|it| it[0].file == it[1].file && it[0].kind == FileKind::Directory)
+            batch.windows(2).filter(|it| it[0].file == it[1].file && it[0].kind == Some(FileKind::Directory))
         {
             state.met_stray_name |= state.sifted.kept.insert(pair[0].file);
         }
@@ -169,7 +179,7 @@ impl Sieve<'_> {
             Err(_) => self.volume.fetch_known(listing.directory).await?,
         };
         let room = listing.entries.clamp(1, BATCH_ENTRIES);
-        let mut lister = Lister { listing, room, batch, is_cut: false };
+        let mut lister = Lister { listing, layout: Layout::of(block.inode()), room, batch, is_cut: false };
         tree::walk(self.volume, &block, &mut lister).await?;
         if lister.is_cut {
             let entries = lister.listing.entries.checked_sub(room).filter(|left| *left > 0);
@@ -186,11 +196,24 @@ impl Sieve<'_> {
         };
         let inode = block.inode();
         let is_kept = self.state.borrow().sifted.kept.contains(&entry.file);
-        let is_stray = inode.kind() != entry.kind
-            || (entry.kind == FileKind::Directory && inode.parent != entry.directory);
-        let is_settled = inode.links != 0
+        let is_directory = inode.kind() == FileKind::Directory;
+        let is_stray = match entry.kind {
+            Some(kind) => {
+                inode.kind() != kind
+                    || inode.has(Flag::Trashed)
+                    || is_directory && inode.parent != entry.directory
+            }
+            None => inode.records == 0 || entry.is_of_bin != inode.has(Flag::Bin),
+        };
+        let has_its_place = match inode.links.get() {
+            0 => inode.has(Flag::Trashed) && !(is_directory && inode.size != 0),
+            _ => !(is_directory && inode.records != 0),
+        };
+        let is_settled = has_its_place
             && inode.inner_quota.get().is_none()
-            && ![Flag::Trimming, Flag::PreparedLink, Flag::Moving].into_iter().any(|flag| inode.has(flag));
+            && ![Flag::Trimming, Flag::PreparedLink, Flag::Moving, Flag::Bin]
+                .into_iter()
+                .any(|flag| inode.has(flag));
         if !is_kept && !is_stray && is_settled && data::check_all(self.volume, &block).await?.is_empty() {
             if self.add_up(&block, Residue::ONE).await? {
                 self.state.borrow_mut().enter(&block);
@@ -207,7 +230,8 @@ impl Sieve<'_> {
     /// Adds one name's share of a file to the sums, times `sign`. Says whether the file is plain by itself.
     async fn add_up(&self, block: &Block, sign: Residue) -> Result<bool> {
         let (links, is_directory) = (block.inode().links.get(), block.inode().kind() == FileKind::Directory);
-        let weight = if is_directory { sign } else { sign * Residue::share(links) };
+        let names = if is_directory { links.min(1) } else { links };
+        let weight = sign * Residue::share(names.saturating_add(block.inode().records.get()));
         let (mut is_clear, mut subdirectories) = (true, 0_u64);
         let mut claim = |extent: Extent| {
             let sifted = &mut self.state.borrow_mut().sifted;
@@ -219,7 +243,7 @@ impl Sieve<'_> {
             Item::Node(addr) => claim(addr.into()),
             Item::Mapping(mapping) => claim(mapping.extent),
             Item::Entry(entry, _) => subdirectories += u64::from(entry.kind == FileKind::Directory),
-            Item::Bytes(..) | Item::Sums(_) => {}
+            Item::Bytes(..) | Item::Sums(_) | Item::Record(..) => {}
         });
         tree::walk(self.volume, block, &mut contents).await?;
         let is_sound = contents.finish().is_empty();
@@ -231,13 +255,13 @@ impl Sieve<'_> {
             *blocks += weight * Residue::new(Amount::of(block.inode()).blocks as u64);
         }
         sifted.directories += weight * Residue::new(is_directory.into());
-        Ok(is_sound && is_clear && (!is_directory || u64::from(links) == 2 + subdirectories))
+        sifted.in_trash += weight * Residue::new((links == 0).into());
+        Ok(is_sound && is_clear && (!is_directory || links == 0 || u64::from(links) == 2 + subdirectories))
     }
 
     fn enter_kept(&self, block: &Block) {
         let state = &mut *self.state.borrow_mut();
-        if block.inode().kind() == FileKind::Directory && state.sifted.entered.insert(block.owner().as_file())
-        {
+        if leads_further(block) && state.sifted.entered.insert(block.owner().as_file()) {
             state.enter(block);
         }
     }
@@ -264,18 +288,24 @@ impl State {
         self.holders.insert(entry.directory);
     }
 
-    /// Has the file listed, if it is a directory that may have entries.
+    /// Has the file listed, if it is a directory or a bin that may have entries.
     fn enter(&mut self, block: &Block) {
-        if block.inode().kind() == FileKind::Directory && !block.node().is_empty() {
-            let (directory, entries) = (block.owner().as_file(), block.inode().size.get());
+        if leads_further(block) && !block.node().is_empty() {
+            let (directory, inode) = (block.owner().as_file(), block.inode());
+            let entries = if inode.has(Flag::Bin) { BATCH_ENTRIES } else { inode.size.get() };
             self.unlisted.push(Listing { directory, from_key: 0, entries });
         }
     }
 }
 
+fn leads_further(block: &Block) -> bool {
+    matches!(Layout::of(block.inode()), Layout::Entries | Layout::Records)
+}
+
 /// Adds up to `room` of a listing's entries to a batch.
 struct Lister<'a> {
     listing: Listing,
+    layout: Layout,
     room: u64,
     batch: &'a RefCell<Vec<Entry>>,
     is_cut: bool,
@@ -287,12 +317,27 @@ impl Visitor for Lister<'_> {
     }
 
     fn item(&mut self, key: u64, value: &[u8]) {
+        let directory = self.listing.directory;
+        let entry = || match self.layout {
+            Layout::Records => Referent::of(key, value).map(|to| Entry {
+                directory,
+                file: to.file,
+                kind: None,
+                is_of_bin: to.is_bin,
+            }),
+            _ => DirEntry::decode(value).ok().map(|it| Entry {
+                directory,
+                file: it.file,
+                kind: Some(it.kind),
+                is_of_bin: false,
+            }),
+        };
         if self.wants(&(key..=key))
-            && let Ok(DirEntry { file, kind, .. }) = DirEntry::decode(value)
+            && let Some(entry) = entry()
         {
             self.is_cut = self.room == 0;
             if !self.is_cut {
-                self.batch.borrow_mut().push(Entry { directory: self.listing.directory, file, kind });
+                self.batch.borrow_mut().push(entry);
                 (self.room, self.listing.from_key) = (self.room - 1, key + 1);
             }
         }

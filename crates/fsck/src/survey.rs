@@ -86,6 +86,7 @@ impl Survey {
         let Some(comparison) = comparison else { return Ok(None) };
 
         let contested = census.settle_rivals();
+        census.judge_records();
         let namespace = Namespace::judge(&mut census);
         for (label, [files, blocks]) in census.sifted.charged.clone() {
             *census.charged.entry(label).or_default() +=
@@ -170,6 +171,7 @@ fn add_up(volume: &Volume, census: &Census) -> Usage {
     let mut usage = Usage {
         files: census.sifted.files.get(),
         directories: census.sifted.directories.get(),
+        in_trash: census.sifted.in_trash.get(),
         used_blocks: census.sifted.blocks.get(),
         space_blocks: volume.superblock.space_blocks(),
         ..Usage::default()
@@ -177,7 +179,8 @@ fn add_up(volume: &Volume, census: &Census) -> Usage {
     for (_, file, kind) in census.existing().filter(|(_, file, _)| file.id != volume.superblock.root()) {
         usage.files += 1;
         usage.directories += u64::from(kind == FileKind::Directory);
-        usage.orphans += u64::from(file.links == 0 || file.trimming);
+        usage.in_trash += u64::from(file.is_held_by_trash());
+        usage.orphans += u64::from(file.links == 0 && !file.is_held_by_trash() || file.trimming);
     }
     for claim in &census.claims {
         match claim.by() {

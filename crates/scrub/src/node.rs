@@ -4,12 +4,14 @@
 //! waits for a scrub's reads. If that finds anything, the file may merely have changed. So it is read again while it is
 //! held still, and only what is found then counts.
 
+use std::cell::RefCell;
 use std::ops::Range;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{failpoint, sleep, timeout};
 use allmend_format::{BLOCK_BYTES, Block, Extent, FileId, GroupId, Owner};
-use allmend_fs::{Error, FileKind, Fs, Lookup, Result};
+use allmend_fs::{Error, FileKind, Fs, Lookup, Result, TrashPlace};
 use allmend_fsck::{Checker, Findings, Problem};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -39,8 +41,8 @@ const COUNT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Takes `step`, which was asked of the file `start`.
 pub async fn take_step(fs: &Fs, start: FileId, step: Step) -> Result<Outcome> {
-    let (disk, superblock) = fs.medium();
-    let scrub = Scrub { fs, checker: Checker::new(disk, superblock), blocks_read: 0.into() };
+    let superblock = fs.medium().1;
+    let scrub = Scrub { fs, checker: RefCell::default(), blocks_read: 0.into() };
     let mut outcome = Outcome::default();
     match step {
         Step::Start => {
@@ -55,6 +57,7 @@ pub async fn take_step(fs: &Fs, start: FileId, step: Step) -> Result<Outcome> {
             (outcome.own, outcome.entries) = scrub.entries(directory, from).await?
         }
         Step::Data(file, from) => outcome.own = scrub.further_data(file, from).await?,
+        Step::Trash(from) => (outcome.own, outcome.entries) = scrub.trash(from).await?,
         Step::Groups(from) => outcome.own = scrub.groups(from).await?,
     }
     outcome.bytes = scrub.blocks_read.get() * BLOCK_BYTES as u64;
@@ -63,7 +66,8 @@ pub async fn take_step(fs: &Fs, start: FileId, step: Step) -> Result<Outcome> {
 
 struct Scrub<'a> {
     fs: &'a Fs,
-    checker: Checker,
+    /// With the number of groups that it knows of.
+    checker: RefCell<Option<(u32, Rc<Checker>)>>,
     blocks_read: std::cell::Cell<u64>,
 }
 
@@ -83,6 +87,16 @@ impl Reading {
 }
 
 impl Scrub<'_> {
+    /// A checker for the volume as it is now. One from before a growth would take the new blocks for damage.
+    fn checker(&self) -> Rc<Checker> {
+        let ((disk, superblock), mut checker) = (self.fs.medium(), self.checker.borrow_mut());
+        checker.take_if(|(groups, _)| *groups != superblock.open_groups);
+        checker
+            .get_or_insert_with(|| (superblock.open_groups, Rc::new(Checker::new(disk, superblock))))
+            .1
+            .clone()
+    }
+
     async fn entries(&self, directory: FileId, from: u64) -> Result<(Verdict, Vec<(Vec<u8>, Verdict)>)> {
         let (mut listed, mut next) = (Vec::new(), from);
         let listing = self.fs.list(directory, from, |entry| {
@@ -124,7 +138,7 @@ impl Scrub<'_> {
             // It has been deleted since it was listed, unless its name still leads to it.
             Ok(None) => match self.fs.lookup(directory, name).await {
                 Ok(Lookup::Found(entry)) if entry.file == file && entry.attr.is_none() => {
-                    if let Err(findings) = self.checker.inode(file).await.map_err(failure)? {
+                    if let Err(findings) = self.checker().inode(file).await.map_err(failure)? {
                         self.report(&mut verdict, &findings);
                     }
                 }
@@ -140,6 +154,44 @@ impl Scrub<'_> {
         Ok(verdict)
     }
 
+    async fn trash(&self, from: TrashPlace) -> Result<(Verdict, Vec<(Vec<u8>, Verdict)>)> {
+        let mut own = Verdict::default();
+        let (files, next) = match self.fs.files_in_trash(from, ENTRIES_MAX).await {
+            Err(error) if error.is_damage() => {
+                self.blame(&mut own, Problem::BadBlock, error.to_string());
+                return Ok((own, Vec::new()));
+            }
+            listed => listed?,
+        };
+        own.next = next.map(Step::Trash);
+        let check = async |(file, name): (FileId, Vec<u8>)| {
+            let mut verdict = Verdict::default();
+            match self.file(file, FIRST_BLOCKS).await {
+                Ok(Some((_, found))) => verdict = found,
+                // It has expired since it was listed, unless its record is still there.
+                Ok(None) => {
+                    if self
+                        .fs
+                        .files_in_trash(from, ENTRIES_MAX)
+                        .await?
+                        .0
+                        .iter()
+                        .any(|(kept, _)| *kept == file)
+                        && let Err(findings) = self.checker().inode(file).await.map_err(failure)?
+                    {
+                        self.report(&mut verdict, &findings);
+                    }
+                }
+                Err(error) if error.is_damage() => {
+                    self.blame(&mut verdict, Problem::BadBlock, error.to_string())
+                }
+                Err(error) => return Err(error),
+            }
+            Ok((name, verdict))
+        };
+        Ok((own, stream::iter(files).map(check).buffered(ENTRIES_AT_ONCE).try_collect().await?))
+    }
+
     /// Checks a file's metadata and its first `blocks`. `None` if it has no inode.
     async fn file(&self, file: FileId, blocks: u64) -> Result<Option<(FileKind, Verdict)>> {
         let inode = match self.fs.file_at_rest(file).await {
@@ -147,11 +199,11 @@ impl Scrub<'_> {
             at_rest => at_rest?.inode(),
         };
         let read = async |inode: &Block| {
-            let metadata = self.checker.metadata(inode).await?;
+            let metadata = self.checker().metadata(inode).await?;
             self.blocks_read.update(|count| count + metadata.blocks_read);
             let mut reading = self.read_data(inode, 0, blocks).await?;
             reading.findings.push(metadata.findings);
-            reading.marked_free = self.checker.first_marked_free(&metadata.extents).await?;
+            reading.marked_free = self.checker().first_marked_free(&metadata.extents).await?;
             Ok(reading)
         };
         let Some((inode, reading)) = self.read_surely(inode, read).await? else { return Ok(None) };
@@ -169,7 +221,7 @@ impl Scrub<'_> {
 
     async fn further_data(&self, file: FileId, from: u64) -> Result<Verdict> {
         // Its blocks were brought home when its entry was checked. Asking again would take the lock from a writer.
-        let inode = match self.checker.inode(file).await.map_err(failure)? {
+        let inode = match self.checker().inode(file).await.map_err(failure)? {
             Ok(inode) => inode,
             Err(_) => match self.fs.file_at_rest(file).await {
                 Err(Error::Stale) => return Ok(Verdict::default()),
@@ -184,7 +236,7 @@ impl Scrub<'_> {
     }
 
     async fn read_data(&self, inode: &Block, from: u64, blocks: u64) -> allmend_fsck::Result<Reading> {
-        let data = self.checker.data(inode, from, blocks).await?;
+        let data = self.checker().data(inode, from, blocks).await?;
         self.blocks_read.update(|count| count + data.blocks_read);
         Ok(Reading {
             findings: vec![data.findings],
@@ -230,7 +282,7 @@ impl Scrub<'_> {
     async fn is_marked_free(&self, inode: &Block, extent: Extent) -> Result<bool> {
         let Some(group) = self.fs.medium().1.group_of(extent) else { return Ok(false) };
         let at_rest = self.fs.group_at_rest(group).await?;
-        let is_free = self.checker.first_marked_free(&[extent]).await.map_err(failure)?.is_some();
+        let is_free = self.checker().first_marked_free(&[extent]).await.map_err(failure)?.is_some();
         self.fs.cluster().lease().await?;
         drop(at_rest);
         match self.fs.file_at_rest(inode.owner().as_file()).await {
@@ -247,7 +299,7 @@ impl Scrub<'_> {
         let groups = self.fs.medium().1.open_groups;
         let end = from.0.saturating_add(GROUPS_MAX).min(groups);
         for group in (from.0..end).map(GroupId) {
-            let unlocked = self.checker.group(group).await;
+            let unlocked = self.checker().group(group).await;
             if let Ok((findings, blocks)) = &unlocked {
                 self.blocks_read.update(|count| count + blocks);
                 if findings.is_empty() {
@@ -255,7 +307,7 @@ impl Scrub<'_> {
                 }
             }
             let _at_rest = self.fs.group_at_rest(group).await?;
-            let (findings, _) = self.checker.group(group).await.map_err(failure)?;
+            let (findings, _) = self.checker().group(group).await.map_err(failure)?;
             self.fs.cluster().lease().await?;
             self.report(&mut verdict, &findings);
         }
@@ -265,12 +317,12 @@ impl Scrub<'_> {
 
     async fn superblock(&self) -> Result<Findings> {
         for _ in 1..SUPERBLOCK_LOOKS {
-            if self.checker.superblock().await.map_err(failure)?.is_empty() {
+            if self.checker().superblock().await.map_err(failure)?.is_empty() {
                 return Ok(Findings::default());
             }
             sleep(SUPERBLOCK_PAUSE).await;
         }
-        self.checker.superblock().await.map_err(failure)
+        self.checker().superblock().await.map_err(failure)
     }
 
     /// Reports what `reading` has found. If that is nothing, the blocks that it found without checksums get them.

@@ -1,11 +1,12 @@
 //! What the command asks of a node, and what it is told. A step travels as the name of an extended attribute.
 
 use allmend_format::{FileId, GroupId};
+use allmend_fs::TrashPlace;
 use allmend_fsck::Problem;
 use serde::{Deserialize, Serialize};
 
 /// The start of the names that stand for steps. The number changes with the types below.
-pub const ATTRIBUTE_PREFIX: &str = "system.allmend.scrub1.";
+pub const ATTRIBUTE_PREFIX: &str = "system.allmend.scrub2.";
 
 /// The most that an extended attribute can hold.
 pub const OUTCOME_BYTES_MAX: usize = 65536;
@@ -21,6 +22,8 @@ pub enum Step {
     Data(FileId, u64),
     /// Check some groups from this one on, and before the first, the superblock.
     Groups(GroupId),
+    /// Check some files in the trash, from this place on.
+    Trash(TrashPlace),
 }
 
 /// What a step has found, and what is to follow.

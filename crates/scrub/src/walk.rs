@@ -69,6 +69,7 @@ impl Walk {
         if let Some(files) = outcome.volume_files {
             self.tally.expected_files = Some(files);
             self.pending.push((Step::Groups(GroupId(0)), None));
+            self.pending.push((Step::Trash(Default::default()), Some("/(in the trash)".to_owned())));
         }
         self.enter(outcome.own, path.clone());
         for (name, verdict) in outcome.entries {

@@ -162,3 +162,20 @@ fn work_on_another_node_raises_no_alarm() {
     }
     assert!(second_looks.get() >= 20, "only {} files changed under the scrub", second_looks.get());
 }
+
+#[test]
+fn a_file_in_the_trash_is_checked_like_any_other() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let fs = specimen.mount().await.unwrap();
+        let keep_all = allmend_fs::PolicyChange { keep_seconds: None, min_age_seconds: Some(0) };
+        fs.enable_trash(fs.root(), keep_all).await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        let file = fs.unlink(specimen.file("/frames"), b"first").await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(found(&scrub(&fs, fs.root()).await), []);
+        fail_reads(specimen, first_mapping(specimen, file).extent.start);
+        assert_eq!(found(&scrub(&fs, fs.root()).await), [("/(in the trash)/first", Problem::BadData)]);
+        flip_bit(specimen, file.block());
+        assert!(found(&scrub(&fs, fs.root()).await).contains(&("/(in the trash)/first", Problem::BadBlock)));
+    });
+}

@@ -90,11 +90,19 @@ const REQUIRED_OF_KILLS: &[(u64, &str)] = &[
     (100, "an owner asked for a confirmation"),
 ];
 
-/// The same for a campaign with quotas, and for one with scrubs.
+/// The same for a campaign with quotas, with a trash, and with scrubs.
 const REQUIRED_OF_QUOTAS: &[(u64, &str)] = &[
     (200, "a poll did without a silent node"),
     (200, "a call relabelled the directories above it"),
     (5000, "a rename relabelled the tree that it moved"),
+];
+const REQUIRED_OF_TRASH: &[(u64, &str)] = &[
+    (20, "a file was left in the trash"),
+    (20, "a name came back from the trash"),
+    (20, "a record in the trash expired"),
+    (100, "a note for the trash needed space"),
+    (200, "a note for the trash was withdrawn"),
+    (200, "the trash gave way"),
 ];
 const REQUIRED_OF_SCRUBS: &[(u64, &str)] = &[(20, "a scrub has ended"), (200, "a scrub read a file again")];
 
@@ -126,6 +134,7 @@ impl Campaign {
         let required = match options {
             Options { kills: Some(_), .. } => REQUIRED_OF_KILLS,
             Options { syscalls: true, .. } => REQUIRED_OF_SYSCALLS,
+            Options { trash: true, .. } => REQUIRED_OF_TRASH,
             Options { quotas: true, .. } => REQUIRED_OF_QUOTAS,
             Options { scrubs: true, .. } => REQUIRED_OF_SCRUBS,
             _ => REQUIRED,

@@ -95,6 +95,9 @@ impl Farm {
             if self.scenario.has_quotas && !one_in(4) {
                 self.start_quota_change();
             }
+            if self.scenario.has_trash {
+                self.start_attic_work();
+            }
             if self.scenario.has_scrubs && one_in(3) {
                 self.start_scrub();
             }

@@ -27,6 +27,7 @@ mod setup;
 mod space;
 mod syscalls;
 mod thin;
+mod trash;
 mod watch;
 mod wear;
 

@@ -41,6 +41,9 @@ struct Args {
     /// Scrub the volume amid the calls
     #[arg(long)]
     scrubs: bool,
+    /// Keep what is removed in a trash, and remove and restore one tree amid the calls
+    #[arg(long)]
+    trash: bool,
     /// With --syscalls: kill the programs in these calls, and start others in their place
     // It finds what a killed call leaves behind: `all` showed
     // `journal/bugs/a-killed-rename-made-lookups-say-estale.md` in 7 of 5,000 seeds. Off, since it leaves more seeds
@@ -68,6 +71,7 @@ fn main() -> ExitCode {
                 kills: args.kills,
                 quotas: args.quotas,
                 scrubs: args.scrubs,
+                trash: args.trash,
                 log: Some(args.log),
             },
         );
@@ -86,6 +90,7 @@ fn main() -> ExitCode {
             kills: args.kills,
             quotas: args.quotas,
             scrubs: args.scrubs,
+            trash: args.trash,
             log: None,
         },
     );

@@ -14,7 +14,7 @@ use crate::dice::{one_in, pick_any};
 use crate::farm::Farm;
 use crate::scenario::{MIB, Scenario};
 use crate::syscalls::{end_famine, fill_volume, starve};
-use crate::{mount, quotas, setup, thin};
+use crate::{mount, quotas, setup, thin, trash};
 
 /// What may be left over when a preallocation of one block is refused: room for its tree to grow.
 const FULL_SLACK_BLOCKS: u64 = 8;
@@ -41,6 +41,8 @@ pub struct Options {
     pub quotas: bool,
     /// Whether the volume is scrubbed amid the calls.
     pub scrubs: bool,
+    /// Whether the volume has a trash, from which one tree is restored amid the calls.
+    pub trash: bool,
     /// Prints what passes this `tracing` filter, with virtual time and host.
     pub log: Option<String>,
 }
@@ -79,6 +81,10 @@ pub fn run(seed: u64, options: &Options) -> Run {
     (scenario.has_quotas, scenario.has_scrubs) = (options.quotas, options.scrubs);
     if options.quotas && one_in(2) {
         scenario.focus = "fs.quota.";
+    }
+    scenario.has_trash = options.trash;
+    if options.trash && one_in(2) {
+        scenario.focus = "fs.trash.";
     }
     let farm = Farm::new(scenario);
     tracing::info!("{:?}", farm.scenario);
@@ -151,7 +157,7 @@ async fn live(farm: &Rc<Farm>) {
     if farm.scenario.growths > 0 {
         on_any_node(farm, "the growth is finished", async |_, _, fs| fs.grow(None).await.ok()).await;
     }
-    let files = on_any_node(farm, "everything is read back", async |farm, mount, fs| {
+    let mut files = on_any_node(farm, "everything is read back", async |farm, mount, fs| {
         let Some(machine) = mount.machine.borrow().clone() else {
             return Client::new(&farm, &mount, &fs).read_everything().await;
         };
@@ -159,6 +165,12 @@ async fn live(farm: &Rc<Farm>) {
         fs.sync().await.ok().map(|()| farm.layout().files + files)
     })
     .await;
+    if farm.scenario.has_trash {
+        files += on_any_node(farm, "the attic is restored", async |farm, mount, fs| {
+            trash::check_attic(&farm, &mount, &fs).await
+        })
+        .await;
+    }
     if farm.scenario.has_quotas {
         let counted =
             on_any_node(farm, "the quotas are at rest", async |_, _, fs| quotas::count_at_rest(&fs).await)
@@ -241,8 +253,13 @@ async fn check_volume(farm: &Farm, named_files: u64, is_full: bool) {
         .unwrap_or_else(|error| panic!("fsck: {error}"));
     assert!(report.is_clean(), "fsck: {report}");
     let usage = report.usage;
-    let counts = named_files..=named_files + usage.orphans + u64::from(farm.scenario.has_quotas);
-    assert!(counts.contains(&usage.files), "fsck: {named_files} files have names, but: {report}");
+    let counts = named_files
+        ..=named_files + usage.orphans + u64::from(farm.scenario.has_quotas || farm.scenario.has_trash);
+    assert!(
+        counts.contains(&(usage.files - usage.in_trash)),
+        "fsck: {named_files} files have names, but: {report}"
+    );
     let has_space = usage.orphans > 0 || usage.used_blocks + FULL_SLACK_BLOCKS < usage.space_blocks;
+    let has_space = has_space || usage.in_trash > 1 + u64::from(farm.scenario.slots) + farm.scenario.growths;
     assert!(!(is_full && has_space), "false ENOSPC: there was space to be had at the end: {report}");
 }

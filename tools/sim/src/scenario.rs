@@ -52,6 +52,8 @@ pub struct Scenario {
     /// Whether quotas are added and removed meanwhile, and whether the volume is scrubbed.
     pub has_quotas: bool,
     pub has_scrubs: bool,
+    /// Whether what is removed goes to a trash.
+    pub has_trash: bool,
     pub journal: allmend_journal::Config,
     pub cache_bytes: usize,
     pub unmapping: Unmapping,
@@ -143,6 +145,7 @@ impl Scenario {
             growths: weighted(&[(10, 0), (1, 1), (1, 2)]),
             has_quotas: false,
             has_scrubs: false,
+            has_trash: false,
             journal: draw_journal(),
             // A run lasts a few seconds. But zeros in all free space would hide a file that shows old bytes.
             rejoins: seed % 5 == 3,

@@ -7,6 +7,7 @@ use crate::model::{Kind, file};
 use crate::registry::{Known, recipe};
 use crate::scenario::BLOCK;
 use crate::syscalls::FIRST_MODE;
+use crate::trash::{self, Attic};
 
 pub struct Layout {
     pub root: FileId,
@@ -15,8 +16,9 @@ pub struct Layout {
     pub yard: FileId,
     /// The file in it that fills the volume.
     pub ballast: FileId,
-    /// How many files there are, the root aside.
+    /// How many files there are, the root and the attic aside.
     pub files: u64,
+    pub attic: Option<Attic>,
 }
 
 #[derive(Clone)]
@@ -56,11 +58,12 @@ pub async fn lay_out(farm: &Farm, fs: &Fs) -> Result<Layout> {
         }
         common.fixed_names.sort();
     }
+    let attic = if scenario.has_trash { trash::lay_out(farm, fs, yard).await? } else { None };
     if let Some(free_blocks) = scenario.free_blocks {
         let blocks = fs.statfs().await?.free_blocks - free_blocks;
         fs.allocate(&ballast, Allocate::Reserve { keep_size: false }, 0, blocks * BLOCK).await?;
     }
     fs.sync().await?;
     farm.budget.free_blocks.set(fs.statfs().await?.free_blocks);
-    Ok(Layout { root, commons, yard, ballast: ballast.file(), files: scenario.commons as u64 + 2 })
+    Ok(Layout { root, commons, yard, ballast: ballast.file(), files: scenario.commons as u64 + 2, attic })
 }

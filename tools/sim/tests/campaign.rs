@@ -37,6 +37,15 @@ fn every_promise_holds_while_quotas_come_and_go_and_scrubs_run() {
     expect_no_failure(Campaign::run(0..300, cores().min(8), &options, |_, _, _| true), "--quotas --scrubs ");
 }
 
+#[test]
+fn every_promise_holds_with_a_trash_and_a_tree_comes_back_from_it() {
+    let options = Options { trash: true, quotas: true, scrubs: true, ..Options::default() };
+    expect_no_failure(
+        Campaign::run(0..200, cores().min(8), &options, |_, _, _| true),
+        "--trash --quotas --scrubs ",
+    );
+}
+
 fn expect_no_failure(campaign: Campaign, flags: &str) {
     println!("{campaign}");
     if let Some((seed, failure)) = campaign.failures.first_key_value() {

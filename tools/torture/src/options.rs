@@ -58,6 +58,11 @@ pub struct Options {
     // change of allocation or of names. See `journal/decisions/quotas.md`.
     #[arg(long)]
     pub quotas: bool,
+    /// Add the fault `undelete`, which restores a tree from the trash
+    // Off, since the usual run is of a volume without a trash. Turn it on after a change of how names are removed or
+    // orphans are freed. See `journal/decisions/trash.md`.
+    #[arg(long)]
+    pub trash: bool,
     /// Add clients that check times, former owners, capabilities, sendfile, flock, long names and files that
     /// have no name
     // It checks more promises; what it alone finds was not measured. Off, to keep a plain run light. Turn it on
@@ -151,6 +156,7 @@ impl Options {
             Fault::Link | Fault::Blip | Fault::Fence => self.fine_print,
             Fault::Failover | Fault::SlowFailover | Fault::DeadlyFailover => self.controllers > 1,
             Fault::Overrun | Fault::Recount => self.quotas,
+            Fault::Undelete => self.trash,
             Fault::Brim | Fault::Grow => false,
             _ => true,
         };

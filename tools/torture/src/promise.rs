@@ -92,5 +92,6 @@ promises! {
     NoOldTime: "threads that stat at once see no time that has been replaced",
     QuotaHolds: "a quota refuses writes at its limit, give or take a dead node's allowance",
     QuotaCounted: "a tree's count is finished, whichever node dies meanwhile",
+    ComesBack: "a tree comes back from the trash the same, whichever nodes die meanwhile",
     ContestedName: "a name that users fight over gives only a local file system's errors",
 }

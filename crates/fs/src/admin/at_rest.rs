@@ -5,6 +5,7 @@ use allmend_format::{Block, FileId, GroupId, Superblock};
 use allmend_locks::{Guard, Mode};
 
 use crate::inode::Shared;
+use crate::silent::restart_if_void;
 use crate::{Fs, Lock, Result};
 
 /// A file that no node can change while this lives, and whose metadata is all at home.
@@ -26,14 +27,21 @@ impl Fs {
         (&self.disk, &self.superblock)
     }
 
-    /// Brings `file` to rest. It is `Stale` if it has been deleted, or if its inode is damaged.
+    /// Brings `file` to rest. It is `Stale` if it has been freed, or if its inode is damaged.
     pub async fn file_at_rest(&self, file: FileId) -> Result<FileAtRest<'_>> {
         if file != self.root() && !self.is_plausible(file) {
             return Err(crate::Error::Stale);
         }
         let was_in_use = self.locks.holds(Lock::File(file).key()).is_some();
         self.settle_sums_durably(file).await;
-        let at_rest = FileAtRest { fs: self, locked: self.shared(file).await?, was_in_use };
+        let locked = match self.shared(file).await {
+            Err(crate::Error::Stale) if self.superblock.features.may_have_trash() => {
+                let lock = async || self.take_lock(Lock::File(file).key(), Mode::Shared).await;
+                restart_if_void(async || self.load_even_if_trashed(file, lock().await?).await).await?
+            }
+            locked => locked?,
+        };
+        let at_rest = FileAtRest { fs: self, locked, was_in_use };
         if self.journal.holds(file.into()) {
             self.journal.write_home(file.into()).await?;
         }

@@ -11,11 +11,11 @@
 use allmend_cluster::{SlotState, SlotStatus, Timing};
 use allmend_device::Disk;
 use allmend_env::{failpoint, sleep};
-use allmend_format::{Feature, Superblock};
+use allmend_format::{Feature, Features, Superblock};
 
 use super::orders::Agent;
 use crate::peers::ENABLE;
-use crate::{Fs, VolumeError, read_superblock};
+use crate::{Error, Fs, VolumeError, read_superblock};
 
 /// How often to look whether an older node that seems dead has been fenced. The looks are at least a lease apart.
 const LOOKS_MAX: u32 = 30;
@@ -38,6 +38,22 @@ impl Fs {
         .await?;
         features.iter().for_each(|feature| tracing::info!("the volume has the feature {feature}"));
         Ok(())
+    }
+
+    /// Has every member, and every later mount, look for what `feature` keeps on the disk. `allow` sets the flag for that.
+    pub(super) async fn begin_to_use(&self, feature: Feature, allow: fn(&mut Features)) -> Result<(), Error> {
+        if !self.superblock.features.is_active(feature) {
+            return Err(Error::FeatureOff(feature));
+        }
+        let allowed = self.change_superblock(async {
+            let mut next = Superblock::clone(&self.superblock);
+            allow(&mut next.features);
+            self.publish(&next).await
+        });
+        allowed.await.map_err(|error| {
+            tracing::error!("cannot prepare the volume for its {feature}: {error}");
+            Error::NotPublished
+        })
     }
 
     /// Fails if a tenant that is not fenced is too old for `features`. If it seems dead, its fence is waited for.

@@ -60,6 +60,7 @@ impl Fs {
     async fn learn_superblock(&self) -> Result<(), VolumeError> {
         self.superblock.refresh(self.disk.raw()).await?;
         self.cluster.learn_features(self.superblock.features).await;
+        self.trash.may_have_begun.notify_one();
         Ok(())
     }
 }

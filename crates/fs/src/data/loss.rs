@@ -13,6 +13,7 @@ impl Fs {
     /// Records that the file's buffer could not be written back.
     pub(super) async fn record_loss(&self, locked: &Exclusive, error: &Error) {
         tracing::error!("buffered writes to inode {} are lost: {error}", locked.id);
+        self.refusals.losses.update(|count| count + 1);
         self.tell_handles(locked, error);
         if matches!(error, Error::Stopped | Error::Disk(allmend_device::Error::Fenced)) {
             return self.met_fence.set(true);

@@ -77,6 +77,13 @@ impl Edit<'_> {
         *size = size.get().saturating_add_signed(change(|_| true).into()).into();
         let links = &mut self.fields().links;
         *links = links.get().saturating_add_signed(change(Target::is_directory)).max(2).into();
+        let superblock = &self.tree.cache.superblock;
+        if superblock.features.may_have_trash() && self.file() != superblock.root() {
+            match target {
+                Some(_) => self.fields().before_addition_to(),
+                None => self.fields().before_removal_from(time),
+            }
+        }
         self.touch(time);
         Ok(())
     }

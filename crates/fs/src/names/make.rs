@@ -225,7 +225,7 @@ impl Fs {
         Ok(answer(Entry { attr: Some(self.attr(&child)), ..entry }, &child))
     }
 
-    async fn expect_vacant(&self, dir: &Shared, name: &[u8]) -> Result<()> {
+    pub(super) async fn expect_vacant(&self, dir: &Shared, name: &[u8]) -> Result<()> {
         dir.expect_directory()?;
         Tree::of(self, dir).find(name).await?.map_or(Ok(()), |_| Err(Error::Exists))
     }

@@ -15,6 +15,7 @@ mod moves;
 mod owner;
 mod passing;
 mod prefetch;
+mod relink;
 mod remove;
 mod rename;
 mod scope;
@@ -27,6 +28,7 @@ use futures::future::LocalBoxFuture;
 use crate::inode::{Exclusive, Namespace};
 use crate::{Fs, Result};
 
+pub(crate) use entries::check_name;
 pub use make::LINKS_MAX;
 pub use moves::Place;
 

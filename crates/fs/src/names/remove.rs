@@ -95,6 +95,8 @@ impl Fs {
         edits[0].set_entry(name, None, time).await?;
         edits[1].lose_name(time)?;
         edits[1].remover = Some(caller.uid());
+        let tree = self.note_for_trash(child, &mut edits[1], (dir, name), caller).await?;
+        edits[0].keep_for_paths(tree);
         failpoint("fs.unlink.before_commit").await;
         self.commit_call(origin.forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None })
             .await?;
@@ -106,6 +108,7 @@ impl Fs {
     /// What must be seen to before a transaction takes a name of `file`, or prepares to.
     pub(super) async fn before_losing_name(&self, file: &Exclusive, caller: &dyn Caller) -> Result<()> {
         if file.kind() == FileKind::Directory || file.fields().links.get() <= 1 {
+            self.before_noting(file).await;
             return self.expect_room_for_orphan(file, caller.uid()).await;
         }
         // A later write-back would stamp its own, older time over that of this change.

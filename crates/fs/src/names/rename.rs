@@ -258,6 +258,9 @@ impl Fs {
             let mut edit = edit(replaced.file);
             edit.lose_name(time)?;
             edit.remover = Some(caller.uid());
+            let tree =
+                self.note_for_trash(scope.inode(replaced.file), &mut edit, (to_dir, to), caller).await?;
+            edits[usize::from(to_dir != from_dir)].keep_for_paths(tree);
             edits.push(edit);
         }
         failpoint("fs.rename.before_commit").await;

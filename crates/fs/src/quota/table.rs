@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use allmend_format::inode::{Flag, Inode};
 use allmend_format::quota::{Quota, QuotaId, QuotaState};
+use allmend_format::trash::Policy;
 use allmend_format::{BlockAddr, FileId};
 
 /// One version of the quota file.
@@ -46,6 +47,11 @@ impl QuotaTable {
         let find = |id: Option<QuotaId>| self.quotas.get(&id?);
         // A damaged table could lead in a circle.
         std::iter::successors(find(label), move |quota| find(quota.outer)).take(self.quotas.len())
+    }
+
+    /// The innermost of those that has a trash, and what that keeps.
+    pub fn trash_around(&self, label: Option<QuotaId>) -> Option<(QuotaId, Policy)> {
+        self.around(label).find_map(|quota| Some((quota.id, quota.trash?)))
     }
 
     /// The quota that has been set on `dir`.

@@ -77,7 +77,12 @@ impl Allocator {
         Ok(left)
     }
 
-    pub(super) fn is_owned(&self, slot: Slot) -> bool {
+    /// [`Allocator::adopt_all`], which says whether nothing but open orphans is left.
+    pub(crate) async fn adopt_now(&self) -> Result<bool> {
+        Ok(self.adopt_all().await? < Left::Space)
+    }
+
+    pub(crate) fn is_owned(&self, slot: Slot) -> bool {
         self.members().iter().any(|node| node.slot == slot)
     }
 

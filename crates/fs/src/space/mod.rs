@@ -60,9 +60,10 @@ pub struct Allocator {
     pub(crate) orphans: Orphans,
     pub(crate) lock_waits: LockWaits,
     census: usage::Census,
+    pub(crate) refusals: thin::Refusals,
 }
 
-/// What the allocator needs of the files that use its space. None of it waits for a file's lock.
+/// What the allocator needs of the files that use its space. Nothing that a round uses waits for a file's lock.
 pub(crate) trait Files {
     /// Whether this node has `file` open.
     fn is_open(&self, file: FileId) -> bool;
@@ -72,6 +73,9 @@ pub(crate) trait Files {
 
     /// Writes back every buffer, which ends its reservation.
     fn empty_buffers(&self) -> LocalBoxFuture<'_, ()>;
+
+    /// Frees some of the trash for a call that has been refused `blocks`. False if it has nothing to give. Not for rounds.
+    fn give_up_trash(&self, blocks: u64) -> LocalBoxFuture<'_, Result<bool>>;
 
     /// The exclusive lock of `file`, if it can be had and used without a wait.
     fn try_lock(&self, file: FileId) -> Option<Guard>;
@@ -99,6 +103,7 @@ impl Allocator {
             orphans: Orphans::default(),
             lock_waits: LockWaits::default(),
             census: usage::Census::default(),
+            refusals: Default::default(),
         })
     }
 

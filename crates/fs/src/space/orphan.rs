@@ -14,6 +14,7 @@ use std::time::Duration;
 use allmend_env::{self as env, Instant, Pace};
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, Inode};
+use allmend_format::ledger::Entry;
 use allmend_locks::Guard;
 use futures::StreamExt;
 use rustc_hash::FxHashSet;
@@ -104,6 +105,13 @@ impl Orphans {
         self.nameless.borrow_mut().insert(file);
     }
 
+    /// Notes that something other than the sweep has done work for `file`, and left these `fields` in its inode.
+    pub fn note_work_done(&self, file: FileId, fields: &Inode) {
+        if is_only_nameless(fields) {
+            self.note_nameless(file);
+        }
+    }
+
     pub(super) fn left_by_last_sweep(&self) -> usize {
         self.left.get()
     }
@@ -128,7 +136,7 @@ pub(super) fn is_only_nameless(fields: &Inode) -> bool {
 
 /// Whether a change of several transactions is under way in a file. A ledger must list it until that has ended.
 pub(crate) fn has_unfinished_work(fields: &Inode) -> bool {
-    [Flag::Trimming, Flag::PreparedLink, Flag::Deleting].iter().any(|it| fields.has(*it))
+    [Flag::Trimming, Flag::PreparedLink, Flag::Deleting, Flag::Noted].iter().any(|it| fields.has(*it))
         || fields.unfinished_hole().is_some()
 }
 
@@ -142,6 +150,8 @@ pub(crate) enum Outcome {
     InUse,
     /// It may be (see [`Orphans::is_in_doubt`]), or may be again soon (see `spared`).
     InDoubt,
+    /// Its notes for the trash are about to be filed.
+    Unfiled,
     /// Its lock was not to be had.
     Away,
 }
@@ -184,6 +194,21 @@ impl Allocator {
         }
         self.orphans.left.set(left.len());
         left
+    }
+
+    /// Works off the orphans that are due, without waiting for the next sweep.
+    pub(crate) async fn sweep_due(&self) {
+        self.sweep(Duration::ZERO).await;
+    }
+
+    /// The orphans that may be waiting for more than to be closed.
+    pub(crate) fn orphans_with_work(&self) -> Vec<FileId> {
+        let nameless = self.orphans.nameless.borrow();
+        let with_work = |entry| match entry {
+            Entry::Orphan(file) if !nameless.contains(&file) => Some(file),
+            _ => None,
+        };
+        self.ledger.borrow().entries().filter_map(with_work).collect()
     }
 
     /// Frees what can be freed, before an unmount.
@@ -245,9 +270,14 @@ impl Allocator {
     /// Has an orphan that is left looked at again, after a longer wait. Says whether it is left.
     fn note_outcome(&self, file: FileId, waited: Duration, outcome: Result<Outcome>) -> bool {
         let is_left = !matches!(outcome, Ok(Outcome::Done));
-        self.quotas.swept(file);
+        // Whoever waits for its part of a quota is about to get that.
+        if !matches!(outcome, Ok(Outcome::Unfiled)) {
+            self.quotas.swept(file);
+        }
         match outcome {
-            Ok(Outcome::InDoubt | Outcome::Away) => self.orphans.in_doubt.borrow_mut().insert(file),
+            Ok(Outcome::InDoubt | Outcome::Unfiled | Outcome::Away) => {
+                self.orphans.in_doubt.borrow_mut().insert(file)
+            }
             _ => self.orphans.in_doubt.borrow_mut().remove(&file),
         };
         match outcome {

@@ -240,11 +240,41 @@ pub(crate) struct Reservation {
     blocks: Cell<u64>,
     /// What was asked for when the pool last could not give it.
     refused_blocks: Cell<u64>,
+    extras: Cell<Extras>,
+}
+
+/// Whether a call uses space for something that it could do without.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Extras {
+    None,
+    Some,
+    /// It has been refused space, and is trying again without.
+    Forgone,
 }
 
 impl Reservation {
     pub fn empty(pool: &Rc<Pool>) -> Self {
-        Self { pool: pool.clone(), blocks: Cell::new(0), refused_blocks: Cell::new(0) }
+        Self {
+            pool: pool.clone(),
+            blocks: Cell::new(0),
+            refused_blocks: Cell::new(0),
+            extras: Cell::new(Extras::None),
+        }
+    }
+
+    /// Notes that the call wants space for something that it could do without.
+    pub fn note_extra(&self) {
+        self.extras.set(Extras::Some);
+    }
+
+    /// Whether it must do without.
+    pub fn is_without_extras(&self) -> bool {
+        self.extras.get() == Extras::Forgone
+    }
+
+    /// Has it do without from now on. False if that changes nothing.
+    pub(super) fn forgo_extras(&self) -> bool {
+        self.extras.replace(Extras::Forgone) == Extras::Some
     }
 
     pub fn blocks(&self) -> u64 {

@@ -149,7 +149,7 @@ impl Allocator {
         None
     }
 
-    pub(super) fn has_unrecoverable_member(&self) -> bool {
+    pub(crate) fn has_unrecoverable_member(&self) -> bool {
         self.members().into_iter().any(|it| self.cluster.is_blocked(Blockage::Recovery(it)))
     }
 

@@ -7,6 +7,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use allmend_device::Error as DiskError;
 use allmend_env as env;
 
 use super::Allocator;
@@ -34,11 +35,12 @@ impl Allocator {
         mut attempt: impl AsyncFnMut(&Reservation) -> Result<T>,
     ) -> Result<T> {
         let mut space = Reservation::empty(&self.pool);
-        let mut wanted = 0;
+        let (mut wanted, mut was_refused) = (0, false);
         // This is not done after a wait for space. Making room means giving blocks back, and the reservation
         // would stand in the way of that.
         self.room_to_free().await?;
         loop {
+            let losses = self.refusals.losses.get();
             match attempt(&space).await {
                 Err(Error::NoSpace) if space.refused_blocks() > 0 => {}
                 Err(Error::Crowded(lack)) => {
@@ -50,12 +52,53 @@ impl Allocator {
                     Box::pin(self.quotas.raise_allowance(quota, need)).await?;
                     continue;
                 }
+                Err(Error::Disk(DiskError::NoSpace)) if space.forgo_extras() => continue,
+                Err(Error::Disk(DiskError::NoSpace)) if self.refusals.losses.get() == losses => {
+                    was_refused = true;
+                    if !Box::pin(self.may_get_room_from_trash()).await? {
+                        return Err(DiskError::NoSpace.into());
+                    }
+                    continue;
+                }
+                Ok(done) if was_refused => {
+                    self.note_room_from_trash();
+                    return Ok(done);
+                }
                 other => return other,
             }
             env::reached("a writer backed off for space");
             wanted = space.refused_blocks().max(wanted + TREE_SLACK_BLOCKS);
+            let had_extras = space.forgo_extras();
             drop(space);
-            space = Box::pin(self.wait_for_space(wanted)).await?;
+            space = match Box::pin(self.wait_for_space_or_trash(wanted)).await {
+                Err(Error::NoSpace) if had_extras => {
+                    let bare = Reservation::empty(&self.pool);
+                    bare.forgo_extras();
+                    bare
+                }
+                space => space?,
+            };
+        }
+    }
+
+    /// Whether some call has lately gone without space, on the volume or on a thin disk.
+    pub(crate) fn is_out_of_space(&self) -> bool {
+        env::now() < self.pool.scarce_until.get() || self.is_room_wanted()
+    }
+
+    /// A refusal stands only if the trash was empty both before it and after it. Otherwise what another call has just had
+    /// freed, or another node has just removed, could be missed.
+    async fn wait_for_space_or_trash(&self, blocks: u64) -> Result<Reservation> {
+        let mut was_empty = false;
+        loop {
+            match self.wait_for_space(blocks).await {
+                Err(Error::NoSpace) if self.superblock.features.may_have_trash() => {}
+                outcome => return outcome,
+            }
+            let is_empty = !self.files()?.give_up_trash(blocks).await?;
+            if std::mem::replace(&mut was_empty, is_empty) && is_empty {
+                return Err(Error::NoSpace);
+            }
         }
     }
 

@@ -39,9 +39,22 @@ impl FullElsewhere {
     }
 }
 
+/// For how long after the trash has last given anything a refused call is tried again.
+const HOPE_FOR: Duration = Duration::from_secs(3);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// What decides whether a call that the disk has refused waits for the trash to make room.
+#[derive(Default)]
+pub(crate) struct Refusals {
+    /// When the last one was, and until when calls are tried again.
+    spell: Cell<Option<(Instant, Instant)>>,
+    /// How many buffers this node has lost. A call that may have met such a loss must not go on as if it had not.
+    pub losses: Cell<u64>,
+}
+
 impl Allocator {
     /// Whether this node or another finds the disk full.
-    pub(super) fn is_room_wanted(&self) -> bool {
+    pub(crate) fn is_room_wanted(&self) -> bool {
         self.journal.is_disk_full() || self.pool.full_elsewhere.was_heard_within(BELIEVE_FOR)
     }
 
@@ -83,6 +96,28 @@ impl Allocator {
     /// Fails while the disk is full. It comes before all work that would write where nothing has been written.
     pub(crate) fn expect_room_on_disk(&self) -> Result<()> {
         if self.journal.is_disk_full() { Err(Error::Disk(DiskError::NoSpace)) } else { Ok(()) }
+    }
+
+    /// Has the trash make room for a call that the disk has refused, and says whether to try that again. The first
+    /// refusals wait even if the trash is empty, since another node may just have emptied it.
+    pub(super) async fn may_get_room_from_trash(&self) -> Result<bool> {
+        if !self.superblock.features.may_have_trash() {
+            return Ok(false);
+        }
+        let has_given = self.files()?.give_up_trash(u64::MAX).await?;
+        let spell = self.refusals.spell.get().filter(|(last, _)| !has_given && last.elapsed() < 2 * HOPE_FOR);
+        let until = spell.map_or(env::now() + HOPE_FOR, |(_, until)| until);
+        self.refusals.spell.set(Some((env::now(), until)));
+        if env::now() >= until {
+            return Ok(false);
+        }
+        env::sleep(RETRY_PAUSE).await;
+        Ok(true)
+    }
+
+    /// Notes that such a call has got its room, so that the next refusal is a first one again.
+    pub(super) fn note_room_from_trash(&self) {
+        self.refusals.spell.take();
     }
 
     /// Takes a write out of the disk's cache, if its `error` was that the disk is full. Nothing in `extent` may count as

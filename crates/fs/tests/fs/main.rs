@@ -39,5 +39,6 @@ mod thin;
 mod thin_and_full;
 mod thin_storm;
 mod transactions;
+mod trash;
 mod upgrades;
 mod writing_behind;

@@ -114,6 +114,12 @@ impl<'a> Draft<'a> {
             Item::Mapping(mapping) => self.mappings.push(mapping),
             Item::Sums(sums) => self.sums.push(sums),
             Item::Bytes(key, value) => drop(self.items.insert(key, value.to_vec())),
+            Item::Record(to, key, value)
+                if self.stays_a_bin() && self.suits_reference(to.file, to.is_bin) =>
+            {
+                self.items.insert(key, value.to_vec());
+            }
+            Item::Record(..) => self.changed = true,
             Item::Entry(entry, Some(key))
                 if self.survey.census.superseded.contains(&(self.number, key, entry.file)) =>
             {
@@ -133,6 +139,19 @@ impl<'a> Draft<'a> {
                 }
             }
         }
+    }
+
+    fn stays_a_bin(&self) -> bool {
+        let file = &self.survey.census[self.number];
+        file.is_bin
+            && (file.kind, file.links) == (Some(FileKind::Regular), 0)
+            && file.is_held_by_trash()
+            && self.survey.namespace.holder(self.number).is_none()
+    }
+
+    fn suits_reference(&self, file: FileId, is_to_bin: bool) -> bool {
+        let census = &self.survey.census;
+        census.find(file).is_some_and(|file| census.suits_reference(file, is_to_bin))
     }
 
     /// The kind of `file`, if this directory may keep a name for it: it exists and, if it is a directory,
@@ -230,6 +249,7 @@ impl<'a> Draft<'a> {
     /// Makes the inode's size, flags, links and parent agree with its items and its names.
     fn set_counts(&mut self, inode: &mut Inode) {
         let (census, namespace) = (&self.survey.census, &self.survey.namespace);
+        inode.set(Flag::Bin, self.stays_a_bin());
         let layout = Layout::of(inode);
         let content = self.items.range(CONTENT).map(|(_, value)| value.len() as u64);
         inode.set(Flag::Inline, layout == Layout::Chunks);
@@ -237,6 +257,7 @@ impl<'a> Draft<'a> {
         inode.size = match layout {
             Layout::Entries => content.count() as u64,
             Layout::Chunks | Layout::Nothing => content.sum(),
+            Layout::Records => 0,
             Layout::Mappings => self.fit_size(inode),
         }
         .into();
@@ -251,6 +272,11 @@ impl<'a> Draft<'a> {
             if layout == Layout::Entries {
                 inode.parent = census[holder].id;
             }
+        }
+        inode.records = census[self.number].references.into();
+        inode.set(Flag::Trashed, inode.has(Flag::Trashed) && inode.links == 0 && inode.records != 0);
+        if self.number == FileNumber::ROOT {
+            inode.set_trash_file(inode.trash_file().filter(|file| self.suits_reference(*file, true)));
         }
     }
 

@@ -10,6 +10,7 @@ mod slots;
 mod sound;
 mod space;
 mod thin;
+mod trash;
 mod write_errors;
 
 use allmend_disk::{BadRange, Faults};

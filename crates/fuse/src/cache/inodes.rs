@@ -59,7 +59,7 @@ pub struct Inode {
     names: RefCell<Vec<Name>>,
     /// The directory in which it last had a name.
     pub(super) last_parent: Cell<NodeId>,
-    /// Whether it was made for one call alone, after which the kernel may take it for dead.
+    /// Whether the kernel may take it for dead: it was made for one call alone, or this kernel has removed the directory.
     pub is_private: Cell<bool>,
     /// Whether it was made for a file handle, and has yet to get a name.
     pub is_anonymous: Cell<bool>,

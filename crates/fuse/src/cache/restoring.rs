@@ -42,6 +42,7 @@ impl Cache {
             if record.may_have_pages() {
                 inode.filled.may_be_anything();
             }
+            inode.is_private.set(record.is_dead());
             match record.place() {
                 (Some(parent), Some(name)) => {
                     self.inodes.borrow_mut().give_name((parent, name), inode.clone())

@@ -52,6 +52,11 @@ impl Adapter {
     /// Keeps the file of `inode`, whose name the kernel is removing, for as long as that goes on using it.
     pub(super) fn keep_while_used(&self, inode: Option<Rc<Inode>>) {
         let Some(inode) = inode else { return };
+        if inode.file.id.is_directory() {
+            // The kernel marks it dead (`vfs_rmdir`). If the directory comes back from the trash, it needs another inode.
+            inode.is_private.set(true);
+            inode.record.inspect(|record| record.mark_dead());
+        }
         let (inode, fs) = (Rc::downgrade(&inode), Rc::downgrade(&self.fs));
         spawn(async move {
             sleep(FORGOTTEN_WITHIN).await;

@@ -25,6 +25,8 @@ const NAME: usize = 9;
 
 /// In place of the size, for an inode that only keeps its id from being used: before its first `FORGET`, and after.
 const DISOWNED: [u64; 2] = [u64::MAX, u64::MAX - 1];
+/// In place of the name of a directory that the kernel has marked dead.
+const DEAD: &[u8] = b".";
 
 #[derive(Clone, Copy)]
 pub struct InodeRecord(Record);
@@ -112,7 +114,18 @@ impl InodeRecord {
     /// The directory in which it last had a name, and that name if it has it still.
     pub fn place(self) -> (Option<NodeId>, Option<Bytes>) {
         let name = Bytes::from_iter(self.0.bytes(NAME));
-        (Some(NodeId(self.0.get(PARENT))).filter(|it| it.0 != 0), Some(name).filter(|it| !it.is_empty()))
+        (
+            Some(NodeId(self.0.get(PARENT))).filter(|it| it.0 != 0),
+            Some(name).filter(|it| !it.is_empty() && it != DEAD),
+        )
+    }
+
+    pub fn mark_dead(self) {
+        self.0.set_bytes(NAME, DEAD);
+    }
+
+    pub fn is_dead(self) -> bool {
+        self.0.bytes(NAME).eq(DEAD.iter().copied())
     }
 
     pub fn set_name(self, parent: NodeId, name: &[u8]) {

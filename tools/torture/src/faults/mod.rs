@@ -11,6 +11,7 @@ mod full;
 mod grow;
 mod pause;
 mod quota;
+mod trash;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -80,6 +81,8 @@ pub enum Fault {
     Overrun,
     /// kill a node while the whole load is being given a quota, or is losing it
     Recount,
+    /// kill a node while all remove a tree that has a trash, and another while it restores that
+    Undelete,
 }
 
 impl Fault {
@@ -114,6 +117,7 @@ impl Fault {
             Self::DeadlyFailover => vec![Durable, Recovered],
             Self::Overrun => vec![QuotaHolds, Recovered],
             Self::Recount => vec![QuotaCounted, Recovered],
+            Self::Undelete => vec![ComesBack, Recovered],
             Self::Restart => vec![LeavesNothingBehind],
             Self::Hiccup | Self::DiskCrash | Self::DiskStall => vec![],
         };
@@ -195,6 +199,7 @@ impl Nemesis<'_> {
             Fault::Grow => self.grow(),
             Fault::Overrun => self.overrun(),
             Fault::Recount => self.recount(),
+            Fault::Undelete => self.undelete(),
             Fault::Failover => self.failover(),
             Fault::SlowFailover => self.slow_failover(),
             Fault::DeadlyFailover => self.deadly_failover(),

@@ -57,7 +57,10 @@ impl Nemesis<'_> {
         self.rig
             .errand(survivor, move |client| client.make_dirs(&made))?
             .context("cannot make a directory")?;
-        self.rig.quota(&["set", "--bytes", &LIMIT_BYTES.to_string()], &survivor.root().join(&dir))?;
+        self.rig.administer(
+            &["quota", "set", "--bytes", &LIMIT_BYTES.to_string()],
+            &survivor.root().join(&dir),
+        )?;
 
         fill(self, &dir, &mounts, |nemesis| {
             nemesis.idle_some_ms(0..300)?;
@@ -94,7 +97,7 @@ impl Nemesis<'_> {
         let is_on_victim = self.rng.random();
         let dir = if is_on_victim { self.mounts[0].root() } else { survivor.clone() };
         self.announce(&format!("{} the load's quota, and kill", order[0]), &victim);
-        let command = self.rig.start_quota(order, &dir)?;
+        let command = self.rig.start_administering(&[&["quota"], order].concat(), &dir)?;
         self.idle_some_ms(0..1000)?;
         self.rig.kill(&victim);
         self.rig.await_exits(&victim, Promise::NoHang)?;

@@ -29,6 +29,7 @@ mod duet;
 mod errand;
 mod frames;
 mod gate;
+mod grove;
 mod grown;
 mod library;
 mod lock;

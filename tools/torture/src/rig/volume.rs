@@ -1,4 +1,4 @@
-//! The commands that look at the volume as a whole: mkfs, status, fence, grow, quota and fsck.
+//! The commands that look at the volume as a whole: mkfs, status, fence, grow, quota, trash and fsck.
 
 use std::fs::File;
 use std::net::SocketAddr;
@@ -106,27 +106,27 @@ impl Rig {
         Ok(())
     }
 
-    fn quota_command(&self, order: &[&str], dir: &Path) -> Command {
+    fn command_on(&self, order: &[&str], dir: &Path) -> Command {
         let mut command = self.cluster.launcher.allmend();
-        command.arg("quota").args(order).arg(dir);
+        command.args(order).arg(dir);
         command
     }
 
-    /// Runs `allmend quota` on `dir`, and returns what it has printed.
-    pub fn quota(&self, order: &[&str], dir: &Path) -> Result<String> {
-        let (status, output) = self.cluster.run("quota", self.quota_command(order, dir), PATIENCE)?;
-        ensure!(status.success(), "`quota {}` said: {output}", order.join(" "));
+    /// Runs `allmend` with an `order` that works on `dir`, and returns what it has printed.
+    pub fn administer(&self, order: &[&str], dir: &Path) -> Result<String> {
+        let (status, output) = self.cluster.run(order[0], self.command_on(order, dir), PATIENCE)?;
+        ensure!(status.success(), "`{}` said: {output}", order.join(" "));
         Ok(output)
     }
 
     /// Starts to do the same.
-    pub fn start_quota(&self, order: &[&str], dir: &Path) -> Result<Process> {
-        self.cluster.start("quota-interrupted", self.quota_command(order, dir))
+    pub fn start_administering(&self, order: &[&str], dir: &Path) -> Result<Process> {
+        self.cluster.start(&format!("{}-interrupted", order[0]), self.command_on(order, dir))
     }
 
     /// The state of each quota in or around `dir`.
     pub fn quota_states(&self, dir: &Path) -> Result<Vec<String>> {
-        let output = self.quota(&["show", "--json"], dir)?;
+        let output = self.administer(&["quota", "show", "--json"], dir)?;
         let quotas: Vec<Quota> =
             serde_json::from_str(&output).with_context(|| format!("quota show said: {output}"))?;
         Ok(quotas.into_iter().map(|quota| quota.state).collect())

@@ -13,7 +13,7 @@ use allmend_format::inode::FileKind;
 use allmend_format::item::{Mapping, XATTR_PLACE_KEYS, XATTRS};
 use allmend_format::quota::{PAGES_MAX, Quota};
 use allmend_format::{
-    BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Feature, FileId, NodeId, Slot, Superblock,
+    BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Feature, Features, FileId, NodeId, Slot,
 };
 use allmend_locks::Mode;
 use futures::future::join_all;
@@ -32,7 +32,7 @@ const LAYOUT_BLOCKS: u64 = 64;
 
 /// Whom to wait for, of the members that are told of a change.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum WaitFor {
+pub(crate) enum WaitFor {
     All,
     /// A silent node will hear of it if it comes back.
     Living,
@@ -58,7 +58,7 @@ impl Fs {
     }
 
     /// Brings this node's copy of the quota file up to date, and returns it.
-    pub(super) async fn read_quotas(&self) -> Result<Rc<QuotaTable>> {
+    pub(crate) async fn read_quotas(&self) -> Result<Rc<QuotaTable>> {
         restart_if_void(async || {
             let Some(file) = self.find_quota_file().await? else { return Ok(()) };
             match self.shared(file).await {
@@ -75,7 +75,7 @@ impl Fs {
         if restart_if_void(async || self.find_quota_file().await).await?.is_some() {
             return Ok(());
         }
-        self.allow_quota_file().await?;
+        self.begin_to_use(Feature::Quotas, Features::allow_quota_file).await?;
         failpoint("fs.quota.before_making_file").await;
         let make = async |space: &_| {
             let root = self.exclusive(self.root()).await?;
@@ -91,22 +91,6 @@ impl Fs {
             Ok(())
         };
         self.with_space(make).await
-    }
-
-    /// Has every member, and every later mount, look for a quota file.
-    async fn allow_quota_file(&self) -> Result<()> {
-        if !self.superblock.features.is_active(Feature::Quotas) {
-            return Err(Error::FeatureOff(Feature::Quotas));
-        }
-        let allowed = self.change_superblock(async {
-            let mut next = Superblock::clone(&self.superblock);
-            next.features.allow_quota_file();
-            self.publish(&next).await
-        });
-        allowed.await.map_err(|error| {
-            tracing::error!("cannot prepare the volume for its first quota: {error}");
-            Error::NotPublished
-        })
     }
 
     /// Gives some more slots a blank `page` of counters, unless all have one. Whatever the file maps has been written.
@@ -157,7 +141,7 @@ impl Fs {
     }
 
     /// Has every other member read the quota file, and waits until they have.
-    pub(super) async fn publish_quotas(&self, wait_for: WaitFor) -> Result<()> {
+    pub(crate) async fn publish_quotas(&self, wait_for: WaitFor) -> Result<()> {
         let cluster = &self.cluster;
         failpoint("fs.quota.before_telling").await;
         let tell = async |node: NodeId| {

@@ -17,7 +17,8 @@ use allmend_locks::Mode;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
-use self::file::WaitFor;
+pub(super) use self::file::WaitFor;
+pub(crate) use self::relabel::unless_gone;
 pub use self::report::{QuotaReport, Statfs};
 use crate::quota::{QuotaTable, Relabelling};
 use crate::{Error, Fs, Lock, Result};
@@ -64,13 +65,21 @@ impl Fs {
     /// Changes the limits of the tree below `dir`. If it had no quota, its files are then counted in the background,
     /// and until that is done no other quota can be added or removed.
     pub async fn set_quota(&self, dir: FileId, change: LimitChange) -> Result<()> {
+        self.change_quota(dir, |quota, _| {
+            (quota.limits, quota.is_only_for_trash) = (change.applied_to(quota.limits), false)
+        })
+        .await
+    }
+
+    /// Has `change` work on the record for `dir`, and tells it whether that is a new one.
+    pub(super) async fn change_quota(&self, dir: FileId, change: impl Fn(&mut Quota, bool)) -> Result<()> {
         self.live_directory(dir).await?;
         self.make_quota_file().await?;
         let mut has_pruned = false;
         loop {
             let table = self.read_quotas().await?;
-            let quota = match (table.on(dir), table.vacant_id()) {
-                (Some(quota), _) => Quota { limits: change.applied_to(quota.limits), ..*quota },
+            let mut quota = match (table.on(dir), table.vacant_id()) {
+                (Some(quota), _) => *quota,
                 _ if table.walk().is_some() => return Err(Error::QuotaBusy),
                 (None, Some(id)) if id.page() < table.pages.len() => {
                     let outer = self.live_directory(dir).await?.quota.get();
@@ -78,7 +87,9 @@ impl Fs {
                         id,
                         top: dir,
                         outer,
-                        limits: change.applied_to(Limits::default()),
+                        limits: Limits::default(),
+                        trash: None,
+                        is_only_for_trash: false,
                         state: QuotaState::Adding,
                     }
                 }
@@ -92,6 +103,7 @@ impl Fs {
                 }
                 (None, None) => return Err(Error::TooManyQuotas),
             };
+            change(&mut quota, table.on(dir).is_none());
             if self.write_quota(&table, &quota, true).await? {
                 return self.announce_quotas().await;
             }
@@ -100,13 +112,31 @@ impl Fs {
 
     /// Takes the quota off `dir`. Its files are then handed to the quota around it, in the background.
     pub async fn remove_quota(&self, dir: FileId) -> Result<()> {
+        self.reduce_quota(dir, |quota| {
+            if std::mem::replace(&mut quota.is_only_for_trash, quota.trash.is_some()) {
+                return Err(Error::NoQuota);
+            }
+            quota.limits = Limits::default();
+            Ok(quota.trash.is_some())
+        })
+        .await
+    }
+
+    /// Has `reduce` take something out of the record for `dir`, and say whether the tree still needs its label.
+    pub(super) async fn reduce_quota(
+        &self,
+        dir: FileId,
+        reduce: impl Fn(&mut Quota) -> Result<bool>,
+    ) -> Result<()> {
         loop {
             let table = self.read_quotas().await?;
-            let quota = *table.on(dir).ok_or(Error::NoQuota)?;
-            if table.walk().is_some() {
-                return Err(Error::QuotaBusy);
+            let mut quota = *table.on(dir).ok_or(Error::NoQuota)?;
+            if !reduce(&mut quota)? {
+                if table.walk().is_some() {
+                    return Err(Error::QuotaBusy);
+                }
+                quota.state = QuotaState::Removing;
             }
-            let quota = Quota { limits: Limits::default(), state: QuotaState::Removing, ..quota };
             if self.write_quota(&table, &quota, true).await? {
                 return self.announce_quotas().await;
             }
@@ -131,6 +161,9 @@ impl Fs {
             .filter(|(_, (used, is_estimated))| used.files == 0 && !is_estimated)
             .map(|(quota, _)| *quota);
         for (quota, _) in self.look_at_tops(unused).await?.into_iter().filter(|(_, outer)| outer.is_none()) {
+            if quota.state != QuotaState::Retired && self.may_come_back(quota.top).await? {
+                continue;
+            }
             let table = self.read_quotas().await?;
             if table.quotas.get(&quota.id) == Some(&quota) && table.walk().is_none() {
                 self.write_quota(&table, &quota, false).await?;
@@ -204,6 +237,12 @@ impl Fs {
         }
         let state = if walk.new == Some(walk.quota) { QuotaState::Active } else { QuotaState::Retired };
         self.update_quota(walk.quota, |quota| quota.state = state).await
+    }
+
+    /// Records that the empty tree of the quota `inner` is about to lie in that of `outer`.
+    pub(crate) async fn nest_quota(&self, inner: QuotaId, outer: Option<QuotaId>) -> Result<()> {
+        self.update_quota(inner, |quota| quota.outer = outer).await?;
+        self.publish_quotas(WaitFor::Living).await
     }
 
     async fn update_quota(&self, id: QuotaId, change: impl Fn(&mut Quota)) -> Result<()> {

@@ -195,7 +195,7 @@ impl Fs {
     }
 
     /// The inode of `dir`, which must be a directory that has not been removed.
-    pub(super) async fn live_directory(&self, dir: FileId) -> Result<Inode> {
+    pub(crate) async fn live_directory(&self, dir: FileId) -> Result<Inode> {
         match self.fields(dir).await? {
             _ if !dir.is_directory() => Err(Error::NotDirectory),
             fields if fields.links == 0 => Err(Error::NotFound),
@@ -217,7 +217,7 @@ fn mark(dir: &mut Inode) {
 }
 
 /// `None` for a file that has been deleted, or that is damaged and left to fsck.
-pub(super) fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
+pub(crate) fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
     match outcome {
         Err(error) if error.is_damage() || matches!(error, Error::Stale | Error::NotFound) => Ok(None),
         outcome => outcome.map(Some),

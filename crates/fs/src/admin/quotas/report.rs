@@ -4,6 +4,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use allmend_format::quota::{Amount, Limits, Quota, QuotaId, QuotaState};
+use allmend_format::trash::Policy;
 use allmend_format::{BLOCK_BYTES, FileId};
 use serde::{Deserialize, Serialize};
 
@@ -31,6 +32,12 @@ pub struct QuotaReport {
     pub used: Amount,
     /// Whether some node is silent, and counts with the use that it last told.
     pub is_estimated: bool,
+    /// What its tree's trash keeps, if it has one.
+    #[serde(default)]
+    pub trash: Option<Policy>,
+    /// Whether it is there only for that.
+    #[serde(default)]
+    pub is_only_for_trash: bool,
 }
 
 impl QuotaReport {
@@ -120,6 +127,8 @@ impl Fs {
                 limits: quota.limits,
                 used,
                 is_estimated,
+                trash: quota.trash,
+                is_only_for_trash: quota.is_only_for_trash,
             }
         };
         Ok(reports.map(report).collect())

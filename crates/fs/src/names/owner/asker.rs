@@ -100,7 +100,7 @@ impl<'a> Asker<'a> {
             return Ok(None);
         }
         self.check_replacement(&file, is_directory).await?;
-        self.fs.commit([self.prepare_removal(name, &file)]).await?;
+        self.fs.commit([self.prepare_removal(name, &file).await?]).await?;
         let verdict = self.update(&[step(name, Some(&file), None)], None, Some(&file)).await?;
         Ok((verdict == Verdict::Done).then_some(file.id))
     }
@@ -116,7 +116,7 @@ impl<'a> Asker<'a> {
         self.fs.quotas.check_rename(moved.id, &moved.fields(), [self.access.description.quota(); 2])?;
         if let Some(replaced) = &replaced {
             self.check_replacement(replaced, moved.id.is_directory()).await?;
-            self.fs.commit([self.prepare_removal(to, replaced)]).await?;
+            self.fs.commit([self.prepare_removal(to, replaced).await?]).await?;
         }
         let steps = [step(from, Some(&moved), None), step(to, replaced.as_ref(), Some(&moved))];
         let verdict = self.update(&steps, None, replaced.as_ref()).await;
@@ -162,7 +162,9 @@ impl<'a> Asker<'a> {
             self.check_replacement(replaced, false).await?;
         }
         let mut edits = self.prepare_move(to, &moved, Edit::new(fs, &own, self.space), key)?;
-        edits.extend(replaced.as_ref().map(|replaced| self.prepare_removal(to, replaced)));
+        if let Some(replaced) = &replaced {
+            edits.push(self.prepare_removal(to, replaced).await?);
+        }
         fs.commit(edits).await?;
         drop(own);
         let verdict = self
@@ -307,13 +309,14 @@ impl<'a> Asker<'a> {
     }
 
     /// Prepares the link of `name`, which `file` is about to lose.
-    fn prepare_removal<'e>(&'e self, name: &[u8], file: &'e Exclusive) -> Edit<'e> {
+    async fn prepare_removal<'e>(&'e self, name: &[u8], file: &'e Exclusive) -> Result<Edit<'e>> {
         self.fs.orphans.expect(file.id);
         self.fs.directories.routes.note_removal(self.dir, file.id);
         let mut edit = Edit::new(self.fs, file, self.space);
         edit.prepare_link(self.dir, name);
         edit.remover = Some(self.caller.uid());
-        edit
+        self.fs.note_for_trash(file, &mut edit, (self.dir, name), self.caller).await?;
+        Ok(edit)
     }
 
     /// Prepares the link of `name` for a moving `file`, whose fallback is under `key` in the directory `own`.

@@ -73,7 +73,7 @@ impl Fs {
 
     /// Has this node's kernel forget `file`, which is about to be changed for another node. A directory is then
     /// not cached for a while.
-    pub(super) async fn stop_caching(&self, file: &Exclusive) {
+    pub(crate) async fn stop_caching(&self, file: &Exclusive) {
         if file.id.is_directory() {
             file.ownership.serve_until(env::now() + LULL);
             self.register_in_time(file.id).await;

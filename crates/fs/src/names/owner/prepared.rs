@@ -152,6 +152,9 @@ impl Fs {
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, file, &space).owed();
         edit.fields().set(Flag::PreparedLink, false);
+        if exists && edit.fields().has(Flag::Noted) {
+            Box::pin(edit.withdraw_note()).await?;
+        }
         // The sweep was not told of the listing for the link. If that is to stay, this tells it.
         edit.fate = Fate::Listed;
         edit.unlist_if_done();

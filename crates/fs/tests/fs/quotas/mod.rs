@@ -27,7 +27,7 @@ async fn set(fs: &Fs, dir: FileId, change: LimitChange) {
     until_relabelled(fs).await;
 }
 
-async fn until_relabelled(fs: &Fs) {
+pub async fn until_relabelled(fs: &Fs) {
     let is_done = |quota: &QuotaReport| matches!(quota.state, QuotaState::Active | QuotaState::Retired);
     let began = allmend_env::now();
     while !fs.report_quotas(fs.root()).await.unwrap().iter().all(is_done) {
@@ -50,7 +50,7 @@ async fn quota_of(fs: &Fs, dir: FileId) -> QuotaReport {
     fs.report_quotas(dir).await.unwrap().into_iter().find(|quota| quota.is_here).expect("it has a quota")
 }
 
-async fn entries(fs: &Fs, dir: FileId) -> Result<Vec<(String, FileId, FileKind)>> {
+pub async fn entries(fs: &Fs, dir: FileId) -> Result<Vec<(String, FileId, FileKind)>> {
     let mut entries = Vec::new();
     let list = fs.list(dir, 2, |it| {
         entries.push((String::from_utf8_lossy(it.name).into_owned(), it.file, it.kind));

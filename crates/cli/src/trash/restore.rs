@@ -1,0 +1,109 @@
+//! `allmend trash restore`. It fails for a path of which nothing has come back.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use allmend_fs::{FileKind, Obstacle, TrashAction, TrashEvent};
+use anyhow::{Context, Result, bail, ensure};
+use indicatif::{ProgressBar, ProgressStyle};
+
+use super::Period;
+use super::job::{Place, below, printable};
+use crate::process::{complain, print};
+
+/// How many paths are named for each obstacle.
+const NAMED_MAX: usize = 10;
+
+pub fn run(paths: &[PathBuf], to: Option<&Path>, period: Period) -> Result<ExitCode> {
+    ensure!(to.is_none() || paths.len() == 1, "--to is for one path at a time");
+    let mut code = ExitCode::SUCCESS;
+    for path in paths {
+        if let Err(error) = restore(path, to, period) {
+            complain(format_args!("allmend: cannot restore {}: {error:#}", printable(path)));
+            code = ExitCode::FAILURE;
+        }
+    }
+    Ok(code)
+}
+
+fn restore(typed: &Path, to: Option<&Path>, period: Period) -> Result<()> {
+    let place = Place::of(typed)?;
+    let action = match to {
+        None => TrashAction::Restore,
+        Some(to) => {
+            ensure!(
+                to.symlink_metadata().is_err(),
+                "{} exists; give --to a path that does not",
+                printable(to)
+            );
+            let other = Place::of(to).with_context(|| printable(to))?;
+            ensure!(other.mount == place.mount, "give --to a path on the same mount, and copy it from there");
+            TrashAction::RestoreTo(other.names)
+        }
+    };
+    let bar =
+        ProgressBar::no_length().with_style(ProgressStyle::with_template("restored {human_pos} {elapsed}")?);
+    let (mut files, mut dirs, mut left) = (0, 0, BTreeMap::<_, Vec<_>>::new());
+    let ended = place.run(action, period, |event| match event {
+        TrashEvent::Restored(_, kind) => {
+            *(if kind == FileKind::Directory { &mut dirs } else { &mut files }) += 1;
+            bar.inc(1);
+        }
+        TrashEvent::Left(path, obstacle) => left.entry(obstacle).or_default().push(path),
+        _ => {}
+    });
+    bar.finish_and_clear();
+    if files + dirs > 0 {
+        let [files, dirs] = [counted(files, "file", "files"), counted(dirs, "directory", "directories")];
+        print(format_args!("restored {}: {files} and {dirs}", printable(to.unwrap_or(typed))))?;
+    }
+    for (obstacle, paths) in &left {
+        if paths[0].is_empty() && files + dirs == 0 {
+            bail!(advice(*obstacle));
+        }
+        complain(format_args!(
+            "allmend: {} in the trash. For each, {}",
+            counted(paths.len(), "name stays", "names stay"),
+            advice(*obstacle)
+        ));
+        for path in paths.iter().take(NAMED_MAX).filter(|_| *obstacle != Obstacle::Unreadable) {
+            complain(format_args!("  {}", printable(&below(typed, path))));
+        }
+    }
+    ended?;
+    match (files + dirs, left.is_empty()) {
+        (1.., _) => Ok(()),
+        (0, false) => bail!("nothing could be put back"),
+        (0, true) => {
+            super::policy::warn_if_full(&place);
+            bail!(
+                "the trash has nothing there that you could read. `allmend trash list DIR` shows what it has; \
+                 it keeps no file that was younger than its --min-age, and none for longer than its --keep"
+            )
+        }
+    }
+}
+
+fn counted(count: usize, one: &str, many: &str) -> String {
+    format!("{count} {}", if count == 1 { one } else { many })
+}
+
+fn advice(obstacle: Obstacle) -> &'static str {
+    match obstacle {
+        Obstacle::Exists => {
+            "the name exists, and a restore replaces nothing; move that file away, or give another path with --to"
+        }
+        Obstacle::Unreadable => "you had no permission to read it; ask its owner or root",
+        Obstacle::Denied => {
+            "you have no permission to put it in that directory; ask the directory's owner or root"
+        }
+        Obstacle::Privileged => "it is another user's set-ID program or device; ask its owner or root",
+        Obstacle::OtherQuota => {
+            "it has another name in a tree with another quota; restore it there with --to"
+        }
+        Obstacle::NoDirectory => {
+            "its directory is missing, or a file has that name; make it, or give another path with --to"
+        }
+    }
+}

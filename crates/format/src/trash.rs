@@ -1,0 +1,261 @@
+//! The trash: what is remembered of a removed name, and where.
+//!
+//! A [`Removal`] starts as a *note* in the tree of the file that has lost the name. It is then filed as a *record* in a
+//! *bin*, a nameless file of which each slot has one. The *trash file* lists the bins by slot, and the root's inode points to it.
+//!
+//! An inode counts the records that refer to it, as it counts its names, and is freed only when it has neither.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use zerocopy::little_endian::{U32, U64};
+use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
+
+use crate::inode::{FileKind, Flag, Inode, Time};
+use crate::item::{DirEntry, RECEIPTS};
+use crate::quota::{Label, QuotaId};
+use crate::{Damage, FileId};
+
+/// The keys of a file's notes. They are given out from the top, so the newest comes first. No slot has receipts there.
+pub const NOTES: RangeInclusive<u64> = *RECEIPTS.end() - u32::MAX as u64..=*RECEIPTS.end();
+
+/// Removals from a directory that are no further apart than this belong together, as those of one `rm -r` do.
+const EMPTYING_GAP_SECONDS: u64 = 60;
+
+/// What a tree's trash keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Policy {
+    /// For how long.
+    pub keep_seconds: u32,
+    /// A file that was made less long before its removal is not kept.
+    pub min_age_seconds: u32,
+}
+
+impl Default for Policy {
+    fn default() -> Self {
+        Self { keep_seconds: 7 * 24 * 60 * 60, min_age_seconds: 10 * 60 }
+    }
+}
+
+impl Policy {
+    /// See [`Self::keep_seconds`].
+    pub fn keep(self) -> Duration {
+        Duration::from_secs(self.keep_seconds.into())
+    }
+
+    /// See [`Self::min_age_seconds`].
+    pub fn min_age(self) -> Duration {
+        Duration::from_secs(self.min_age_seconds.into())
+    }
+}
+
+/// The loss of one name.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Removal {
+    /// What the name stood for.
+    pub file: FileId,
+    /// That file's kind.
+    pub kind: FileKind,
+    /// The directory that had the name.
+    pub dir: FileId,
+    /// The quota whose [`Policy`] applies.
+    pub tree: QuotaId,
+    /// When it was removed.
+    pub time: Time,
+    /// By which user.
+    pub remover: u32,
+    /// About how many blocks its expiry frees.
+    pub blocks: u64,
+    /// The name.
+    pub name: Vec<u8>,
+}
+
+/// A removal that has been filed.
+#[derive(Clone, Debug)]
+pub struct Record {
+    /// The bin that has it.
+    pub bin: FileId,
+    /// Its key there (see [`Stamp`]).
+    pub key: u64,
+    /// Its value.
+    pub removal: Removal,
+}
+
+#[derive(FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct RawRemoval {
+    file: FileId,
+    kind: u8,
+    dir: FileId,
+    tree: Label,
+    time: Time,
+    remover: U32,
+    blocks: U64,
+}
+
+impl Removal {
+    /// The value of its note or its record.
+    pub fn encode(&self) -> Vec<u8> {
+        let Self { file, kind, dir, tree, time, remover, blocks, ref name } = *self;
+        let (tree, remover, blocks) = (Some(tree).into(), remover.into(), blocks.into());
+        [RawRemoval { file, kind: kind as u8, dir, tree, time, remover, blocks }.as_bytes(), name].concat()
+    }
+
+    /// Reads such a value.
+    pub fn decode(value: &[u8]) -> Result<Self, Damage> {
+        let parse = || {
+            let (raw, name) = RawRemoval::ref_from_prefix(value).ok()?;
+            Some(Self {
+                file: raw.file,
+                kind: FileKind::from_number(raw.kind)?,
+                dir: Some(raw.dir).filter(|dir| dir.is_directory() && *dir != raw.file)?,
+                tree: raw.tree.get().filter(|tree| tree.is_possible())?,
+                time: raw.time,
+                remover: raw.remover.get(),
+                blocks: raw.blocks.get(),
+                name: DirEntry::is_name(name).then(|| name.to_vec())?,
+            })
+        };
+        parse().ok_or(Damage::Malformed("it records an impossible removal"))
+    }
+}
+
+/// Reads an item of the trash file, whose key is a slot.
+pub fn decode_bin(value: &[u8]) -> Result<FileId, Damage> {
+    let bin = FileId::read_from_bytes(value).ok().filter(|bin| !bin.is_directory());
+    bin.ok_or(Damage::Malformed("it lists an impossible bin"))
+}
+
+/// When a record was filed, in 65,536ths of a second. A record's key is its tree's number and then this, so each tree's
+/// records lie in the order in which they expire.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Stamp(u64);
+
+impl Stamp {
+    const BITS: u32 = 50;
+
+    /// The latest, in the year 2514.
+    pub const MAX: Self = Self((1 << Self::BITS) - 1);
+
+    /// The stamp of `time`.
+    pub fn at(time: Time) -> Self {
+        let fraction = (u64::from(time.nanos()) << 16) / 1_000_000_000;
+        Self((time.seconds().max(0) as u64).min((Self::MAX.0 >> 16) - 1) << 16 | fraction)
+    }
+
+    /// The one after it.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1).min(Self::MAX)
+    }
+
+    /// The one that is so many `seconds` earlier.
+    pub fn earlier_by(self, seconds: u32) -> Self {
+        Self(self.0.saturating_sub(u64::from(seconds) << 16))
+    }
+
+    /// The key of a record of `tree` with this stamp.
+    pub fn key(self, tree: QuotaId) -> u64 {
+        u64::from(tree.number()) << Self::BITS | self.0
+    }
+
+    /// The stamp in a record's `key`.
+    pub fn in_key(key: u64) -> Self {
+        Self(key & Self::MAX.0)
+    }
+
+    /// The last key that has the same tree as `key`.
+    pub fn last_key_beside(key: u64) -> u64 {
+        key | Self::MAX.0
+    }
+}
+
+/// The time that a directory gets back when it is restored.
+#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
+#[repr(C)]
+struct EarlierTime {
+    modified: Time,
+    /// One more than the nanoseconds of the last removal, by which any later change shows; or [`Self::REFILLING`].
+    mark: U32,
+}
+
+impl EarlierTime {
+    const REFILLING: u32 = u32::MAX;
+}
+
+impl Inode {
+    /// Whether the trash has it, or is about to.
+    pub fn is_kept(&self) -> bool {
+        self.records != 0 || self.has(Flag::Noted)
+    }
+
+    /// In the root's inode, the trash file, if anything has ever been put in the trash.
+    pub fn trash_file(&self) -> Option<FileId> {
+        Some(zerocopy::transmute!(self.for_trash)).filter(|file: &FileId| file.block().0 != 0)
+    }
+
+    /// Points the root's inode to the trash file.
+    pub fn set_trash_file(&mut self, file: Option<FileId>) {
+        self.for_trash = zerocopy::transmute!(file.unwrap_or(FileId::new_zeroed()));
+    }
+
+    /// Remembers when a directory was last modified before the run of removals that goes on at `time`. Not for the root.
+    pub fn before_removal_from(&mut self, time: Time) {
+        let goes_on = time.seconds().abs_diff(self.modified.seconds()) <= EMPTYING_GAP_SECONDS;
+        let modified = self.time_before_emptying().filter(|_| goes_on).unwrap_or(self.modified);
+        self.for_trash = zerocopy::transmute!(EarlierTime { modified, mark: (time.nanos() + 1).into() });
+    }
+
+    /// Ends such a run.
+    pub fn before_addition_to(&mut self) {
+        self.for_trash = [0; 16];
+    }
+
+    /// When a directory was last modified before the removals that were its last changes, if they were.
+    pub fn time_before_emptying(&self) -> Option<Time> {
+        let earlier: EarlierTime = zerocopy::transmute!(self.for_trash);
+        (earlier.mark == self.modified.nanos() + 1).then_some(earlier.modified)
+    }
+
+    /// Gives a restored directory the time that it is to keep while its entries come back.
+    pub fn refill_as_of(&mut self, modified: Time) {
+        self.modified = modified;
+        self.for_trash = zerocopy::transmute!(EarlierTime { modified, mark: EarlierTime::REFILLING.into() });
+    }
+
+    /// That time, unless anything but a restore has modified the directory since.
+    pub fn time_while_refilling(&self) -> Option<Time> {
+        let earlier: EarlierTime = zerocopy::transmute!(self.for_trash);
+        let holds = self.has(Flag::Restored) && earlier.mark == EarlierTime::REFILLING;
+        Some(earlier.modified).filter(|modified| holds && *modified == self.modified)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::item::CONTENT;
+
+    #[test]
+    fn keys_go_by_tree_and_then_by_time_whatever_the_clock_says() {
+        let times = [(i64::MIN, 0), (5, 0), (5, 999_999_999), (6, 0), (i64::MAX, 999_999_999)];
+        let trees = [QuotaId::all().next().unwrap(), QuotaId::all().last().unwrap()];
+        let keys =
+            trees.map(|tree| times.map(|(seconds, nanos)| Stamp::at(Time::new(seconds, nanos)).key(tree)));
+        assert!(keys.as_flattened().is_sorted_by(|one, next| one < next));
+        assert!(keys.as_flattened().iter().all(|key| CONTENT.contains(key)));
+    }
+
+    #[test]
+    fn a_directory_remembers_its_time_from_before_the_last_run_of_removals() {
+        let (mut dir, at) = (Inode::new_zeroed(), |seconds| Time::new(seconds, seconds as u32));
+        let mut remove = |seconds| {
+            dir.before_removal_from(at(seconds));
+            dir.modified = at(seconds);
+            dir.time_before_emptying().unwrap().seconds()
+        };
+        assert_eq!([1000, 1001, 1050, 2000, 2001].map(&mut remove), [0, 0, 0, 1050, 1050]);
+        dir.modified = at(7);
+        assert_eq!(dir.time_before_emptying(), None);
+    }
+}

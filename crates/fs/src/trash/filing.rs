@@ -1,0 +1,169 @@
+//! Turning notes into records in this slot's bin.
+//!
+//! A ledger lists every file that has a note, so the sweep finds whatever a crash or a busy lock has left. A file need
+//! not be closed for this: it can be restored while a program still has it open.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{self as env, Pace, failpoint};
+use allmend_format::inode::Flag;
+use allmend_format::trash::{Removal, Stamp};
+use allmend_format::{FileId, NodeId};
+use allmend_locks::Mode;
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+
+use crate::inode::now;
+use crate::inode::txn::Edit;
+use crate::peers::FILE_NOTES;
+use crate::space::Reservation;
+use crate::{Error, Fs, Interrupt, Lock, Result, interrupt};
+
+/// Notes gather for this long, so that one change of the bin's blocks in the journal serves many.
+const GATHER: Duration = Duration::from_millis(20);
+
+/// How many files are worked on side by side.
+const WIDTH: usize = 32;
+
+/// How long one file's lock may hold up the others' notes.
+const PATIENCE: Duration = Duration::from_millis(100);
+
+/// What to do about a file that cannot be had soon.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum IfBusy {
+    LeaveToSweep,
+    Wait,
+}
+
+impl Fs {
+    /// Has the notes of `file` filed soon.
+    pub(crate) fn have_filed(&self, file: FileId) {
+        self.trash.unfiled.borrow_mut().push(file);
+        self.trash.noted.notify_one();
+    }
+
+    /// Does that. Runs for as long as the node does.
+    pub(crate) async fn file_notes(self: Rc<Self>) {
+        loop {
+            self.trash.noted.notified().await;
+            env::sleep(GATHER).await;
+            let Some(_turn) = self.background_turn() else { return };
+            if let Err(error) = self.file_notes_of(self.trash.unfiled.take(), IfBusy::LeaveToSweep).await {
+                tracing::debug!("filing removals in the trash: {error}");
+            }
+        }
+    }
+
+    /// Returns once the bins show every removal that had returned on any node, living or dead.
+    pub(super) async fn settle_trash(&self) -> Result<()> {
+        loop {
+            let view = self.cluster.view();
+            let turn = self.background_turn().ok_or(Error::Stopped)?;
+            // The work is the node's, though a call has begun it.
+            let has_adopted = Interrupt::default().scope(self.adopt_now()).await?;
+            drop(turn);
+            let has_filed = async |node: NodeId| self.ask(node, FILE_NOTES, &()).await == Some(true);
+            let answers = tokio::select! {
+                biased;
+                answers = join_all(self.members().into_iter().map(has_filed)) => answers,
+                () = self.cluster.until_blocked(|| self.has_unrecoverable_member()) => vec![false],
+            };
+            if has_adopted && !answers.contains(&false) && view.number == self.cluster.view().number {
+                return Ok(());
+            }
+            if self.has_unrecoverable_member() {
+                return Err(Error::Blocked);
+            }
+            env::sleep(PATIENCE).await;
+            interrupt::check()?;
+        }
+    }
+
+    /// Answers [`Fs::settle_trash`]. The ledger must have been read.
+    pub(crate) fn serve_trash(&self) {
+        self.serve(FILE_NOTES, async |fs, _, (): ()| {
+            let Some(_turn) = fs.background_turn() else { return false };
+            // A volume that has no room for the records keeps no trash.
+            let filed = fs.file_notes_of(fs.orphans_with_work(), IfBusy::Wait).await;
+            filed.is_ok() || fs.is_out_of_space()
+        });
+    }
+
+    async fn file_notes_of(&self, mut files: Vec<FileId>, if_busy: IfBusy) -> Result<()> {
+        files.retain(|file| self.inodes.borrow().get(file).is_none_or(|it| it.fields().has(Flag::Noted)));
+        let pace = Pace::default();
+        let file_all = async |file| loop {
+            pace.step().await;
+            match self.with_space(async |space| self.file_one_note(file, if_busy, space).await).await {
+                Ok(true) => {}
+                Ok(false) | Err(Error::Stale) => return Ok(()),
+                Err(error) => return if error.is_damage() { Ok(()) } else { Err(error) },
+            }
+        };
+        // No call's future may be dropped half way, so a failure waits for the others.
+        let outcomes: Vec<_> = stream::iter(files).map(file_all).buffer_unordered(WIDTH).collect().await;
+        outcomes.into_iter().collect()
+    }
+
+    /// Says whether `file` has more.
+    async fn file_one_note(&self, file: FileId, if_busy: IfBusy, space: &Reservation) -> Result<bool> {
+        if self.is_out_of_space() || !self.ledger.borrow().lists(file) {
+            return Ok(false);
+        }
+        let bin = Box::pin(async {
+            let bin = self.own_bin().await?;
+            self.fetch_bin(bin).await.map(|()| bin)
+        })
+        .await;
+        let lock = self.take_lock(Lock::File(file).key(), Mode::Exclusive);
+        let guard = match if_busy {
+            IfBusy::Wait => Some(lock.await),
+            IfBusy::LeaveToSweep => env::timeout(PATIENCE, lock).await.ok(),
+        };
+        let Some(guard) = guard else { return Ok(false) };
+        let locked = self.load_orphan(file, guard?).await?;
+        if !locked.fields().has(Flag::Noted) || locked.is_prepared() && if_busy == IfBusy::LeaveToSweep {
+            return Ok(false);
+        }
+        self.resolve_by_looking(&locked).await?;
+        self.before_noting(&locked).await;
+        let mut edit = Edit::new(self, &locked, space);
+        let note = edit.take_note().await?;
+        edit.unlist_if_done();
+        let locked_bin = match bin {
+            Ok(bin) => self.lock_bin(bin).await,
+            Err(error) => Err(error),
+        };
+        let recording = match (&locked_bin, note) {
+            (Ok(bin), Some(note)) => {
+                self.record(Edit::new(self, bin, space), Removal { file, ..note }).await.map(Some)
+            }
+            (Ok(_), None) => Ok(None),
+            (Err(error), _) => Err(error.clone()),
+        };
+        // Notes that a damaged bin cannot take would fill the ledger, and then nothing could be removed on this node.
+        let recording = super::bins::unless_damaged(recording)?;
+        edit.add_records(recording.is_some().into());
+        failpoint("fs.trash.before_filing").await;
+        self.commit(Vec::from_iter([edit].into_iter().chain(recording))).await?;
+        self.orphans.note_work_done(file, &locked.fields());
+        failpoint("fs.trash.after_filing").await;
+        Ok(locked.fields().has(Flag::Noted))
+    }
+
+    /// Adds a record of `removal` to the edit of a `bin`.
+    async fn record<'a>(&self, mut bin: Edit<'a>, removal: Removal) -> Result<Edit<'a>> {
+        let (present, last) = (Stamp::at(now()), self.trash.last_stamp.get());
+        // A clock that has been set back is followed.
+        let mut stamp = if last.earlier_by(60) < present { present.max(last.next()) } else { present };
+        while stamp < Stamp::MAX
+            && bin.tree.first(stamp.key(removal.tree)..=stamp.key(removal.tree)).await?.is_some()
+        {
+            stamp = stamp.next();
+        }
+        self.trash.last_stamp.set(stamp);
+        bin.insert(stamp.key(removal.tree), &removal.encode()).await?;
+        Ok(bin)
+    }
+}

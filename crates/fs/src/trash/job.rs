@@ -1,0 +1,282 @@
+//! One listing or restore, in steps. Each step checks the rights of whoever asks for it.
+//!
+//! A user is shown what he could have read: he must be able to search each directory on the way to the path, to list each
+//! one below it, and to read the file. For what has been removed, its last permissions count.
+
+use std::time::{Duration, SystemTime};
+
+use allmend_format::FileId;
+use allmend_format::inode::{FileKind, Inode, PERMISSION_BITS, Time};
+use allmend_format::trash::Record;
+use allmend_locks::Mode;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use super::restore::Destination;
+use super::search::{Finds, Search, Versions};
+use crate::admin::unless_gone;
+use crate::names::check_name;
+use crate::{Caller, Fs, Permissions, READ, Result};
+
+/// How many names a step deals with, and how many of them side by side.
+const STEP_NAMES: usize = 256;
+const WIDTH: usize = 32;
+
+/// What to do with the trash at a path and below it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TrashQuery {
+    /// The names on the way from the directory that is asked. They need not exist any more.
+    pub path: Vec<Vec<u8>>,
+    /// Leaves out what was removed earlier.
+    pub since: Option<SystemTime>,
+    /// Leaves out what was removed then or later.
+    pub before: Option<SystemTime>,
+    /// What to do with the rest.
+    pub action: TrashAction,
+}
+
+/// See [`TrashQuery`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TrashAction {
+    /// Tells of every version of every name.
+    List,
+    /// Puts back the latest version of each name that is vacant, and any directories above the path that are missing.
+    Restore,
+    /// The same, but what had the path gets this one, whose directory must exist.
+    RestoreTo(Vec<Vec<u8>>),
+}
+
+/// What a job has to tell. Each path goes on from the query's: it is empty, or begins with a slash.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum TrashEvent {
+    /// No tree with a trash reaches the path or lies below it.
+    NoTrash,
+    /// This is in the trash.
+    Listed(TrashItem),
+    /// This name is back, durably.
+    Restored(Vec<u8>, FileKind),
+    /// This one stays in the trash, with all below it.
+    Left(Vec<u8>, Obstacle),
+    /// The job has ended.
+    End,
+}
+
+/// Why something is not restored.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Obstacle {
+    /// Another file has the name.
+    Exists,
+    /// The caller could not have read it.
+    Unreadable,
+    /// He may not put it there.
+    Denied,
+    /// It is somebody else's, and would give privileges.
+    Privileged,
+    /// It has another name in a tree with another quota.
+    OtherQuota,
+    /// The directory for it does not exist.
+    NoDirectory,
+}
+
+/// A removed name, and its file.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(missing_docs, reason = "as in `Attr`")]
+pub struct TrashItem {
+    pub path: Vec<u8>,
+    pub file: FileId,
+    pub kind: FileKind,
+    pub size: u64,
+    pub permissions: u32,
+    pub uid: u32,
+    pub gid: u32,
+    pub removed: SystemTime,
+    pub remover: u32,
+}
+
+/// A listing or a restore that is under way. It holds no lock between its steps, and can be dropped at any of them.
+pub struct TrashJob {
+    start: FileId,
+    query: TrashQuery,
+    /// `None` before the first step.
+    finds: Option<Finds>,
+    /// The next one is last.
+    pending: Vec<Name>,
+}
+
+/// A path that is still to be dealt with.
+pub(super) struct Name {
+    pub path: Vec<u8>,
+    pub versions: Versions,
+    /// Where it is to be restored, and as what. `None` in a listing.
+    pub place: Option<(Destination, Vec<u8>)>,
+}
+
+/// What has come of a [`Name`].
+#[derive(Default)]
+pub(super) struct Visit {
+    pub events: Vec<TrashEvent>,
+    /// The directories whose records come next, and where those are restored.
+    pub sources: Vec<FileId>,
+    pub destination: Option<Destination>,
+}
+
+/// What all the work of one step needs.
+#[derive(Clone, Copy)]
+pub(super) struct Step<'a> {
+    pub fs: &'a Fs,
+    pub caller: &'a dyn Caller,
+    pub query: &'a TrashQuery,
+}
+
+impl TrashQuery {
+    pub(super) fn covers(&self, removed: Time) -> bool {
+        let removed = system_time(removed);
+        self.since.is_none_or(|since| since <= removed) && self.before.is_none_or(|before| removed < before)
+    }
+}
+
+impl TrashJob {
+    /// A job for `query`, whose paths begin at the directory `start`.
+    pub fn new(start: FileId, query: TrashQuery) -> Result<Self> {
+        let other_path = if let TrashAction::RestoreTo(path) = &query.action { &path[..] } else { &[] };
+        query.path.iter().chain(other_path).try_for_each(|name| check_name(name))?;
+        Ok(Self { start, query, finds: None, pending: Vec::new() })
+    }
+
+    /// Does some more. After an error the job cannot go on, but a new one takes up what is left.
+    pub async fn step(&mut self, fs: &Fs, caller: &dyn Caller) -> Result<Vec<TrashEvent>> {
+        let step = Step { fs, caller, query: &self.query };
+        let mut events = match &mut self.finds {
+            None => step.begin(self.start, self.finds.insert(Finds::default()), &mut self.pending).await?,
+            Some(finds) => step.go_on(finds, &mut self.pending).await?,
+        };
+        if self.query.action != TrashAction::List {
+            fs.journal.durable(fs.journal.last()).await?;
+        }
+        events.extend(self.has_ended().then_some(TrashEvent::End));
+        Ok(events)
+    }
+
+    /// Whether it has told of its [`TrashEvent::End`].
+    pub fn has_ended(&self) -> bool {
+        self.finds.is_some() && self.pending.is_empty()
+    }
+
+    /// Takes all its steps.
+    pub async fn finish(mut self, fs: &Fs, caller: &dyn Caller) -> Result<Vec<TrashEvent>> {
+        let mut events = Vec::new();
+        while events.pop_if(|last| *last == TrashEvent::End).is_none() {
+            events.extend(self.step(fs, caller).await?);
+        }
+        Ok(events)
+    }
+}
+
+impl Step<'_> {
+    async fn begin(
+        self,
+        start: FileId,
+        finds: &mut Finds,
+        pending: &mut Vec<Name>,
+    ) -> Result<Vec<TrashEvent>> {
+        let Self { fs, caller, query } = self;
+        let versions = Search { fs, caller, finds }.run(start, query).await?;
+        if finds.trees.is_empty() {
+            return Ok(vec![TrashEvent::NoTrash]);
+        }
+        let (name, mut events) = (Name::new(Vec::new(), versions, None), Vec::new());
+        pending.extend(match query.action {
+            TrashAction::List => Some(name),
+            _ => self.make_way(start, name, finds, &mut events).await?,
+        });
+        Ok(events)
+    }
+
+    async fn go_on(self, finds: &mut Finds, pending: &mut Vec<Name>) -> Result<Vec<TrashEvent>> {
+        let names = pending.split_off(pending.len().saturating_sub(STEP_NAMES));
+        let visit = async |name: &Name| match self.query.action {
+            TrashAction::List => self.list(name).await,
+            _ => self.restore(name).await,
+        };
+        // No call's future may be dropped half way, so a failure waits for the others.
+        let visits: Vec<_> = stream::iter(&names).map(visit).buffered(WIDTH).collect().await;
+        let (mut search, mut events) = (Search { fs: self.fs, caller: self.caller, finds }, Vec::new());
+        for (above, visit) in names.iter().zip(visits) {
+            let visit = visit?;
+            events.extend(visit.events);
+            for (name, versions) in search.entries(&visit.sources).await? {
+                let path = [&above.path[..], b"/", &name].concat();
+                pending.push(Name::new(path, versions, visit.destination.map(|it| (it, name))));
+            }
+        }
+        Ok(events)
+    }
+
+    async fn list(self, name: &Name) -> Result<Visit> {
+        let mut visit = Visit { sources: Vec::from_iter(name.versions.live), ..Visit::default() };
+        for record @ Record { removal, .. } in &name.versions.removed {
+            visit.sources.extend(removal.file.is_directory().then_some(removal.file));
+            if let Some((fields, permissions)) = self.look_at(record, Mode::Shared).await?
+                && permissions.check(self.caller, READ).is_ok()
+            {
+                visit.events.push(TrashEvent::Listed(TrashItem {
+                    path: name.path.clone(),
+                    file: removal.file,
+                    kind: fields.kind(),
+                    size: fields.size.get(),
+                    permissions: permissions.mode & PERMISSION_BITS,
+                    uid: permissions.uid,
+                    gid: permissions.gid,
+                    removed: system_time(removal.time),
+                    remover: removal.remover,
+                }));
+            }
+        }
+        Ok(visit)
+    }
+
+    /// The file of `record`, unless the query leaves that out, or the file has gone, or it has that name again.
+    pub async fn look_at(self, record: &Record, mode: Mode) -> Result<Option<(Inode, Permissions)>> {
+        let removal = &record.removal;
+        if !self.query.covers(removal.time) {
+            return Ok(None);
+        }
+        let found = self.fs.peek(removal.file, mode).await?;
+        if found.as_ref().is_some_and(|(fields, _)| fields.links != 0) {
+            let named =
+                unless_gone(self.fs.resolve(removal.dir, &removal.name).await)?.and_then(|(file, _)| file);
+            return Ok(found.filter(|_| !removal.file.is_directory() && named != Some(removal.file)));
+        }
+        Ok(found)
+    }
+}
+
+impl Name {
+    /// Puts the latest of the `versions` first.
+    fn new(path: Vec<u8>, mut versions: Versions, place: Option<(Destination, Vec<u8>)>) -> Self {
+        versions.removed.sort_by_key(|record| std::cmp::Reverse((record.removal.time, record.key)));
+        Self { path, versions, place }
+    }
+}
+
+impl TrashEvent {
+    /// Adds it to a stream of events.
+    pub fn encode(&self, stream: &mut Vec<u8>) {
+        stream.extend(crate::peers::encode(self));
+    }
+
+    /// Takes the whole events off the front of such a `stream`.
+    pub fn decode(stream: &mut Vec<u8>) -> Vec<Self> {
+        let (mut events, mut rest) = (Vec::new(), &stream[..]);
+        while let Ok((event, after)) = postcard::take_from_bytes(rest) {
+            events.push(event);
+            rest = after;
+        }
+        stream.drain(..stream.len() - rest.len());
+        events
+    }
+}
+
+fn system_time(time: Time) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::new(time.seconds().clamp(0, 1 << 34) as u64, time.nanos())
+}

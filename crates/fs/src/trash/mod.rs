@@ -1,0 +1,55 @@
+//! The trash: in the trees that ask for it, a removed name can be put back.
+//!
+//! Nothing is moved or copied. A file stays the inode that it was, and each of these steps is one transaction:
+//!
+//! | Step | Where | What keeps the file afterwards |
+//! |---|---|---|
+//! | It loses a name, which is *noted* in its own tree. | `note` | its note, and its remover's ledger lists it |
+//! | The note is filed as a *record* in the slot's *bin*. | `filing` | its record |
+//! | With no name and closed everywhere, it is *trashed*: it loads as `Stale`, and no quota counts it. | `sweep` | its record |
+//! | The record expires, and a ledger lists the file again. | `expiry` | nothing, if that was its last |
+//! | Or the record becomes a name again. | `names::relink` | that name |
+//!
+//! So a removal takes no further lock, and after a crash replay and the ledger's adoption are the whole recovery.
+//! Records name their directories by id, and removed directories are kept like files. From that, `search` rebuilds paths,
+//! however many nodes have had a part in the removal, and a `job` lists or `restore`s them.
+//!
+//! **A bin's lock comes after all others,** and its holder waits for no other.
+
+mod bins;
+mod expiry;
+mod filing;
+mod job;
+mod note;
+mod restore;
+mod search;
+
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use allmend_format::FileId;
+use allmend_format::trash::Stamp;
+use tokio::sync::Notify;
+
+pub use self::bins::TrashPlace;
+pub use self::expiry::TRASH_FULL_PERCENT;
+pub use self::job::{Obstacle, TrashAction, TrashEvent, TrashItem, TrashJob, TrashQuery};
+
+/// What a node keeps in memory for the trash.
+#[derive(Default)]
+pub(crate) struct Trash {
+    /// The trash file and this slot's bin, once they are known. Neither is ever replaced.
+    file: Cell<Option<FileId>>,
+    own_bin: Cell<Option<FileId>>,
+    /// That of the last record which this node has filed.
+    last_stamp: Cell<Stamp>,
+    /// The files that may have notes to be filed.
+    unfiled: RefCell<Vec<FileId>>,
+    noted: Notify,
+    /// How many records all jobs together have in memory.
+    records_in_jobs: Rc<Cell<usize>>,
+    /// When the log was last told that the trash is emptied early.
+    warned_at: Cell<Option<allmend_env::Instant>>,
+    /// Signalled when the superblock has changed, and may now say that there is a trash.
+    pub may_have_begun: Notify,
+}

@@ -1,0 +1,114 @@
+//! The trash never causes `ENOSPC` or `EDQUOT`.
+
+use allmend_fs::{LimitChange, NewLimit};
+use futures::future::join_all;
+
+use super::restoring::in_show;
+use super::*;
+
+#[test]
+fn the_trash_counts_against_no_quota_and_a_restore_does() {
+    in_show(async |fs, top| {
+        fs.set_quota(top, LimitChange { blocks: NewLimit::Set(300), files: NewLimit::Set(1) }).await.unwrap();
+        for _ in 0..5 {
+            put(fs, top, "frame", &noise(1, MIB)).await.unwrap();
+            fs.unlink(top, b"frame").await.unwrap();
+        }
+        put(fs, top, "other", b"x").await.unwrap();
+        let query =
+            TrashQuery { path: names("show"), since: None, before: None, action: TrashAction::Restore };
+        assert!(matches!(
+            TrashJob::new(fs.root(), query).unwrap().finish(fs, &Root).await,
+            Err(Error::OverQuota)
+        ));
+
+        fs.remove_quota(top).await.unwrap();
+        assert!(matches!(fs.remove_quota(top).await, Err(Error::NoQuota)));
+        assert_eq!((restore(fs, "show").await, listed(fs, &Root, "show").await.len()), (1, 4));
+        let used = fs.statfs().await.unwrap().files;
+        fs.disable_trash(top).await.unwrap();
+        sleep(SWEPT).await;
+        assert_eq!(fs.statfs().await.unwrap().files, used - 4);
+        assert_eq!(fs.report_quotas(fs.root()).await.unwrap(), []);
+    });
+}
+
+#[test]
+fn nodes_write_many_times_the_volume_through_a_trash_that_has_not_expired() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = join_all((0..3).map(|_| rig.mount())).await;
+        let top = nodes[0].run(async |fs| show(fs, WEEK).await).await;
+        let churn = |(number, node): (usize, &Node)| {
+            node.run(async move |fs| {
+                for round in 0..5 {
+                    let name = format!("{number}.{round}");
+                    put(fs, top, &name, &vec![1; 60 * MIB as usize]).await.unwrap();
+                    fs.unlink(top, name.as_bytes()).await.unwrap();
+                }
+            })
+        };
+        join_all(nodes.iter().enumerate().map(churn)).await;
+    });
+}
+
+#[test]
+fn the_oldest_trash_gives_way_first_though_its_node_has_left() {
+    on_volume(256 * MIB, async |rig| {
+        let (stayer, leaver) = (rig.mount().await, rig.mount().await);
+        let top = stayer.run(async |fs| show(fs, WEEK).await).await;
+        for (node, name) in [(&leaver, "old"), (&stayer, "new")] {
+            let remove = node.run(async move |fs| {
+                put(fs, top, name, &vec![1; 85 * MIB as usize]).await.unwrap();
+                fs.unlink(top, name.as_bytes()).await.unwrap();
+                sleep(SWEPT).await;
+            });
+            remove.await;
+        }
+        rig.unmount(&leaver).await;
+        let write = stayer.run(async move |fs| {
+            put(fs, fs.root(), "cache", &vec![1; 85 * MIB as usize]).await.unwrap();
+            sleep(SWEPT).await;
+            assert_eq!(listed(fs, &Root, "show").await, ["/new"]);
+            put(fs, fs.root(), "more", &vec![1; 45 * MIB as usize]).await.unwrap();
+            sleep(SWEPT).await;
+            assert!(listed(fs, &Root, "show").await.is_empty(), "the volume is over 85% full");
+        });
+        write.await;
+    });
+}
+
+#[test]
+fn a_file_whose_note_needs_space_can_be_removed_from_a_full_volume() {
+    on_volume(256 * MIB, async |rig| {
+        let work = rig.mount().await.run(async |fs| {
+            let (top, name) = (show(fs, WEEK).await, "n".repeat(255));
+            put(fs, top, &name, &[1; 3600]).await.unwrap();
+            let filler = create(fs, top, "filler").await.unwrap();
+            for piece in [MIB as usize, 4096] {
+                while fs.write(&filler, allmend_fs::WriteAt::End, &vec![1; piece]).await.is_ok() {}
+            }
+            fs.flush(&filler).await.unwrap();
+            while create(fs, fs.root(), &allmend_env::random().to_string()).await.is_ok() {}
+            sleep(SWEPT).await;
+            fs.unlink(top, name.as_bytes()).await.unwrap();
+        });
+        work.await;
+    });
+}
+
+#[test]
+fn a_thin_disk_gets_its_room_from_the_trash_before_it_refuses_a_write() {
+    on_volume(64 << 30, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await];
+        let top = nodes[0].run(async |fs| show(fs, WEEK).await).await;
+        sleep(SWEPT).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 40 * MIB);
+        for node in nodes.iter().cycle().take(8) {
+            let churn = node.run(async move |fs| {
+                put(fs, top, "frame", &noise(1, 16 * MIB)).await.unwrap();
+                fs.unlink(top, b"frame").await.unwrap();
+            });
+            churn.await;
+        }
+    });
+}
