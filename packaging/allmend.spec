@@ -27,6 +27,7 @@ install -Dm644 packaging/sysctl.conf %{buildroot}/usr/lib/sysctl.d/60-allmend.co
 install -Dm644 packaging/modules.conf %{buildroot}/usr/lib/modules-load.d/allmend.conf
 install -Dm644 -t %{buildroot}/usr/share/allmend packaging/alerts.yml packaging/dashboard.json packaging/example.conf
 install -Dm644 -t %{buildroot}/usr/share/allmend/gateway packaging/gateway/*
+install -Dm755 -t %{buildroot}/usr/share/allmend packaging/prune-updatedb
 install -Dm644 -t %{buildroot}/usr/share/doc/allmend docs/*.md SECURITY.md LICENSE
 install -Dm644 -t %{buildroot}/usr/share/man/man8 manual/man8/*
 install -Dm644 manual/allmend.bash %{buildroot}/usr/share/bash-completion/completions/allmend
@@ -41,6 +42,9 @@ if [ -d /run/systemd/system ]; then
     modprobe -q fuse || true
     /usr/lib/systemd/systemd-sysctl --prefix=/fs/fuse/max_pages_limit || true
 fi
+
+%triggerin -- mlocate, plocate
+/usr/share/allmend/prune-updatedb || true
 
 %files
 %dir /etc/allmend

@@ -528,3 +528,27 @@ fn every_command_has_a_man_page_with_an_example_and_bash_completes_it() {
         _allmend allmend --metr mount; echo $COMPREPLY";
     assert_eq!(farm.shell(complete), "--metrics\n");
 }
+
+#[test]
+fn the_package_keeps_updatedb_off_both_types_of_mount_however_often_it_is_installed() {
+    let farm = Farm::empty(Setup::default());
+    let file = farm.dir().join("updatedb.conf");
+    let prune = || {
+        let mut command = Command::new("sh");
+        command.args(["-c", include_str!("../../packaging/prune-updatedb"), "prune-updatedb"]).arg(&file);
+        farm.run_command(command).expect_success();
+        fs::read_to_string(&file).ok()
+    };
+    assert_eq!(prune(), None);
+    for (before, after) in [
+        (
+            "# PRUNEFS=\"\"\nPRUNEFS=\"nfs\"\n",
+            "# PRUNEFS=\"\"\nPRUNEFS=\"fuse.allmend fuseblk.allmend nfs\"\n",
+        ),
+        ("PRUNEFS = \"9p fuse.allmend\"\n", "PRUNEFS = \"fuseblk.allmend 9p fuse.allmend\"\n"),
+        ("# nothing", "# nothing\nPRUNEFS=\"fuse.allmend fuseblk.allmend \"\n"),
+    ] {
+        fs::write(&file, before).unwrap();
+        assert_eq!([prune().unwrap(), prune().unwrap()], [after; 2]);
+    }
+}

@@ -2,10 +2,11 @@
 
 use std::fs::{self, File};
 use std::io::Write;
+use std::os::unix::fs::MetadataExt;
 use std::process::Command;
 
 use super::rig::PAGE;
-use crate::common::{Farm, Node, Process, wait_until};
+use crate::common::{Farm, Node, Process, Setup, wait_until};
 
 /// Builds `foreign.c` for so many `bits`, as `job` on node 1. False if this machine cannot run it.
 pub fn build(farm: &Farm, bits: u32, call: &str) -> bool {
@@ -88,6 +89,22 @@ fn a_32_bit_programs_append_by_flag_overwrites_no_other_nodes() {
         };
         assert!(hold(&farm.node(0), "fuse.write.begin", || start_job(&farm).wait(), append).success());
         assert_eq!(fs::read_to_string(farm.path(1, "target")).unwrap(), "firsttherehere");
+    }
+    farm.finish();
+}
+
+#[test]
+fn a_32_bit_program_can_list_a_directory_of_a_large_volume() {
+    let farm = Farm::with(4, Setup { size: "200T", ..Setup::default() });
+    fs::create_dir(farm.path(0, "shot")).unwrap();
+    let mut names = Vec::from_iter((100..400).map(|frame| frame.to_string()));
+    let make = |(index, name)| {
+        File::create(farm.path(index % 4, "shot").join(name)).unwrap().metadata().unwrap().ino()
+    };
+    assert!(names.iter().enumerate().map(make).max() > Some(u32::MAX.into()));
+    if build(&farm, 32, "GETDENTS64") {
+        names.splice(..0, [".".into(), "..".into()]);
+        assert_eq!(Vec::from_iter(farm.shell("1/job <0/shot >1/out && LC_ALL=C sort 1/out").lines()), names);
     }
     farm.finish();
 }

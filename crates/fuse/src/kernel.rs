@@ -131,6 +131,11 @@ pub trait Kernel {
         Box::pin(async move { WriteCall { place, bytes_to_come: 0 } })
     }
 
+    /// Whether `thread` is seen to run a 32-bit program. It must be waiting for a reply, so that no `execve` holds this up.
+    fn has_short_words(&self, _thread: u32) -> bool {
+        false
+    }
+
     /// Whether `thread` is a worker of `io_uring`. To see that takes no right to trace it, and waits for nothing.
     fn is_ring_worker(&self, _thread: u32) -> bool {
         false

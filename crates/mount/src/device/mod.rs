@@ -221,6 +221,10 @@ impl Kernel for Device {
         look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, bytes_to_come: 0 })).boxed_local()
     }
 
+    fn has_short_words(&self, thread: u32) -> bool {
+        crate::callers::dialects::has_short_words(thread)
+    }
+
     fn is_ring_worker(&self, thread: u32) -> bool {
         procfs::is_ring_worker(thread)
     }
