@@ -20,6 +20,7 @@ pub(crate) struct Stat;
 
 impl Question for Stat {
     const CHANNEL: Channel = peers::STAT;
+    const READS_ALL_NAMES: bool = true;
     /// The inode's fields.
     type Answer = bytes::Bytes;
 
@@ -39,6 +40,7 @@ impl Fs {
     pub async fn getattr(&self, file: FileId) -> Result<Attr> {
         // Its times tell whether any of its names has changed.
         if file.is_directory() {
+            self.directories.hushes.outlast(file).await;
             self.directories.shown.note_all(file);
         }
         self.getattr_for_check(file).await

@@ -22,6 +22,7 @@ pub(crate) struct Counters {
     pub questions_answered: Cell<u64>,
     pub changes_served: Cell<u64>,
     pub entries_sent: Cell<u64>,
+    pub confirmations: Cell<u64>,
     /// Times that this node asked the others what they use of a quota, and calls that failed because one was used up.
     pub quota_polls: Cell<u64>,
     pub quota_refusals: Cell<u64>,

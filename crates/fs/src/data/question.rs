@@ -13,6 +13,9 @@ pub(crate) trait Question: Serialize {
     const CHANNEL: Channel;
     type Answer: Serialize + DeserializeOwned;
 
+    /// Whether a change of any name in a directory would change the answer.
+    const READS_ALL_NAMES: bool = false;
+
     /// Reads the answer from `dir`, on the node that has it locked.
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Self::Answer>;
 

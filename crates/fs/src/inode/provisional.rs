@@ -50,6 +50,12 @@ impl Provisional<'_> {
         self.load_shared(file, guard).await.map(Exclusive::new)
     }
 
+    /// Like [`Self::load_exclusive`], for a writer that says by [`Self::rest_on`] what it has read.
+    pub async fn load_unread(&self, file: FileId, guard: Guard) -> Result<Exclusive> {
+        assert_eq!(guard.mode(), Mode::Exclusive);
+        self.load_part(file, guard, |_| Lsn::default()).await.map(Exclusive::new)
+    }
+
     /// Holds the outcome back until the transaction `lsn` is durable as well.
     pub fn rest_on(&self, lsn: Lsn) {
         self.rests_on.update(|last| last.max(lsn));

@@ -42,6 +42,7 @@ pub(crate) struct Directories {
     listings: owner::Listings,
     lanes: owner::Lanes,
     pending_requests: owner::PendingRequests,
+    pub hushes: owner::Hushes,
     pub shown: shown::Shown,
     moves: moves::Moves,
     journals: passing::Journals,

@@ -13,7 +13,8 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::credentials::{Credentials, Query};
-use super::pending_request::{Order, PendingRequest, Reading};
+use super::pending_request::{Order, PendingRequest};
+use super::reading::Reading;
 use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
 use crate::inode::txn::Edit;
@@ -219,11 +220,7 @@ impl Fs {
         edit.write_receipt(id, files).await?;
         let mut inodes: Vec<_> = inodes.iter().collect();
         inodes.sort_by_key(|inode| inode.id != id.dir);
-        let order = Order {
-            asker: id.asker,
-            pending_request: PendingRequest::Forwarded(id.serial),
-            reading: Reading::default(),
-        };
+        let order = Order::new(id.asker, PendingRequest::Forwarded(id.serial), Reading::default());
         if self.commit_for(order, &inodes, edits).await? { Ok(()) } else { Err(Error::Interrupted) }
     }
 }

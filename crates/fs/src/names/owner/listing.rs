@@ -98,6 +98,7 @@ pub(super) enum Names {
 
 impl Question for List {
     const CHANNEL: Channel = peers::LIST;
+    const READS_ALL_NAMES: bool = true;
     type Answer = Names;
 
     async fn is_in_doubt(&self, _: &Fs, dir: &Shared) -> Result<bool> {
@@ -150,6 +151,9 @@ impl Fs {
         mut take: impl FnMut(Listed<'_>) -> bool,
     ) -> Result<Option<(Shared, u64)>> {
         let listings = &self.directories.listings;
+        if from == 0 {
+            self.directories.hushes.outlast(dir).await;
+        }
         loop {
             if !self.is_owned_elsewhere(dir) {
                 listings.forget(dir);

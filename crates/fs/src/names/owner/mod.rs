@@ -15,17 +15,19 @@
 //!
 //! - `asker`, `update`, `prepared`: the files stay with the node that asks.
 //! - `forward`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
-//! - `pending_request`: neither request takes effect after its call has failed.
+//! - `pending_request`, `reading`, `hush`: neither request takes effect after its call has failed.
 
 mod access;
 mod asker;
 mod credentials;
 mod forward;
+mod hush;
 mod known;
 mod listing;
 mod ownership;
 mod pending_request;
 mod prepared;
+mod reading;
 mod receipt;
 mod route;
 mod update;
@@ -34,6 +36,7 @@ pub(crate) use access::Accesses;
 pub(super) use access::Description;
 pub(super) use asker::Asker;
 pub(super) use forward::Call;
+pub(super) use hush::Hushes;
 pub(super) use listing::Listings;
 pub(super) use pending_request::PendingRequests;
 pub(super) use receipt::{CallId, Lanes};

@@ -9,12 +9,13 @@
 //! An owner that dies leaves it behind its locks, until its journal has been replayed. It has two ways to know:
 //!
 //! - It asks for a *confirmation*. That keeps the directory locked for a round trip.
-//! - An update brings back a [`Reading`] of the owner's own clock, and is good for [`TERM`] from then. The asker keeps
-//!   its caller for as long, unless the owner agrees to a *withdrawal* sooner. No two clocks are compared.
+//! - An update brings a [`Reading`] of the owner's own clock, and is good for [`TERM`] from then. The asker keeps
+//!   its caller for as long, unless the owner agrees to a *withdrawal* sooner.
 //!
 //! Nothing can keep a caller after `umount -f` or a loss of power. But it was waiting at some moment after the reading,
-//! and the change counts as made then if nobody has since read its names or the directory's times. Otherwise the update is confirmed. A forwarded
-//! call, which takes whatever its names stand for by then, always is.
+//! and the change counts as made then if nobody has since read its names or the directory's times. Otherwise the update is
+//! *overtaken*, and the owner asks for a later such moment. It does that with nothing locked, and while pollers wait (`hush`).
+//! A forwarded call, which takes whatever its names stand for by then, is always confirmed under its locks.
 //!
 //! A withdrawal cannot overtake its request. Both go over one link, which keeps their order through any reconnection,
 //! and the owner lists a pending request in the very turn in which it gets it.
@@ -26,10 +27,11 @@ use std::time::Duration;
 
 use allmend_cluster::Channel;
 use allmend_env::{Instant, now, reached, sleep_until, timeout};
-use allmend_format::{FileId, NodeId, Slot};
+use allmend_format::{FileId, NodeId};
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 
+use super::reading::{Reading, Readings};
 use crate::inode::Exclusive;
 use crate::{Error, Fs, Interrupt, Lock, Result, interrupt, peers};
 
@@ -51,30 +53,32 @@ pub(super) enum PendingRequest {
     Update(FileId),
 }
 
-/// What an owner's clock has shown. It ends a message, and an earlier release sends none.
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct Reading(#[serde(deserialize_with = "unless_absent")] Option<u64>);
-
-fn unless_absent<'de, D: Deserializer<'de>>(from: D) -> Result<Option<u64>, D::Error> {
-    Ok(Option::deserialize(from).unwrap_or_default())
-}
-
-impl Reading {
-    pub fn now() -> Self {
-        Self(Some(now().as_nanos()))
-    }
-
-    fn is_recent(self) -> bool {
-        self.0.is_some_and(|nanos| Instant::from_nanos(nanos).elapsed() < TERM)
-    }
-}
-
 /// A pending request, as its owner knows it.
 #[derive(Clone, Copy)]
 pub(super) struct Order {
     pub asker: NodeId,
     pub pending_request: PendingRequest,
-    pub reading: Reading,
+    /// Until when it needs no confirmation, unless it is overtaken.
+    term_end: Instant,
+    /// A moment after which its caller has been waiting.
+    seen_waiting: Option<Instant>,
+}
+
+impl Order {
+    pub fn new(asker: NodeId, pending_request: PendingRequest, reading: Reading) -> Self {
+        let seen_waiting = reading.moment();
+        let term_end = seen_waiting.map_or(Instant::ZERO, |moment| moment + TERM);
+        Self { asker, pending_request, term_end, seen_waiting }
+    }
+
+    pub fn is_in_term(self) -> bool {
+        now() < self.term_end
+    }
+
+    /// The same, to be confirmed under its locks.
+    pub fn without_term(self) -> Self {
+        Self { term_end: Instant::ZERO, ..self }
+    }
 }
 
 #[derive(Default)]
@@ -83,8 +87,7 @@ pub struct PendingRequests {
     served: RefCell<BTreeMap<(NodeId, PendingRequest), Interrupt>>,
     /// Those that others are making for it.
     sent: RefCell<BTreeMap<PendingRequest, Interrupt>>,
-    /// Each owner's last reading, and when it came.
-    readings: RefCell<BTreeMap<Slot, (NodeId, Reading, Instant)>>,
+    readings: Readings,
 }
 
 impl Fs {
@@ -96,13 +99,7 @@ impl Fs {
         question: &impl Serialize,
     ) -> Option<A> {
         let (answer, reading): (A, Reading) = self.ask(owner, channel, question).await?;
-        if reading.0.is_some() {
-            self.directories
-                .pending_requests
-                .readings
-                .borrow_mut()
-                .insert(owner.slot, (owner, reading, now()));
-        }
+        self.directories.pending_requests.readings.note(owner, reading);
         Some(answer)
     }
 
@@ -114,12 +111,9 @@ impl Fs {
         request: &impl Serialize,
     ) -> Result<Option<A>> {
         let pending_requests = &self.directories.pending_requests;
-        let (reading, term_end) = match (pending_request, pending_requests.readings.borrow().get(&owner.slot))
-        {
-            (PendingRequest::Update(_), Some(&(node, reading, came))) if node == owner => {
-                (reading, came + TERM + TERM_MARGIN)
-            }
-            _ => (Reading::default(), Instant::ZERO),
+        let (reading, term_end) = match pending_request {
+            PendingRequest::Update(_) => (pending_requests.readings.of(owner), now() + TERM + TERM_MARGIN),
+            PendingRequest::Forwarded(_) => (Reading::default(), Instant::ZERO),
         };
         let entrusted = interrupt::entrust()?;
         if !self.keep_caller(entrusted.interrupt(), term_end) {
@@ -181,32 +175,35 @@ impl Fs {
         outcome
     }
 
-    /// `order`, without its reading if any of the `names` that it changes in `dir`, which is locked, may have been read since.
-    pub(super) fn unless_overtaken<'a>(
+    /// Whether any of the `names` that `order` changes in `dir`, which is locked, may have been read since its caller was seen.
+    pub(super) fn is_overtaken<'a>(
         &self,
         order: Order,
         dir: &Exclusive,
         mut names: impl Iterator<Item = &'a [u8]>,
-    ) -> Order {
-        let is_unread = |name| Some(self.directories.shown.last(dir.id, name).as_nanos()) <= order.reading.0;
+    ) -> bool {
+        let is_unread = |name| Some(self.directories.shown.last(dir.id, name)) <= order.seen_waiting;
         // The kernel answers a `stat` from what it has cached, without our knowing.
         let is_cached = dir.is_cached_above.get() && self.kernel_cache().is_some();
-        match self.locks.is_sticky(Lock::File(dir.id).key()) && !is_cached && names.all(is_unread) {
-            true => order,
-            false => Order { reading: Reading::default(), ..order },
-        }
+        !self.locks.is_sticky(Lock::File(dir.id).key()) || is_cached || !names.all(is_unread)
+    }
+
+    /// An `order` in `dir` that has been overtaken, if its caller is seen waiting once more. The owner holds no lock.
+    pub(super) async fn renew(&self, order: Order, dir: FileId) -> Option<Order> {
+        reached("an update was overtaken");
+        let renewed = Order { seen_waiting: Some(now()), ..order };
+        self.directories.hushes.during(dir, self.is_confirmed(order)).await.then_some(renewed)
     }
 
     /// Whether the caller of `order` is still waiting. The owner must hold every lock that the change takes.
-    pub(super) async fn is_wanted(&self, Order { asker, pending_request, reading }: Order) -> bool {
+    pub(super) async fn is_wanted(&self, order: Order) -> bool {
         // If its process has ended, its caller has had an error. If not, it tries again.
-        if !self.cluster.is_connected_to(asker) {
-            return false;
-        }
-        if reading.is_recent() {
-            return true;
-        }
+        self.cluster.is_connected_to(order.asker) && (order.is_in_term() || self.is_confirmed(order).await)
+    }
+
+    async fn is_confirmed(&self, Order { asker, pending_request, .. }: Order) -> bool {
         reached("an owner asked for a confirmation");
+        self.counters.confirmations.update(|count| count + 1);
         matches!(
             Box::pin(timeout(PATIENCE, self.ask(asker, peers::CONFIRM, &pending_request))).await,
             Ok(Some(true))

@@ -20,7 +20,7 @@ use serde::de::DeserializeOwned;
 
 use super::access::Describe;
 use super::ownership::LULL;
-use super::pending_request::Reading;
+use super::reading::Reading;
 use crate::data::{Consulted, Question};
 use crate::inode::{Inode, Provisional};
 use crate::silent::restart_if_void;
@@ -349,6 +349,9 @@ impl Fs {
     async fn answer_as_owner<Q: Question>(&self, dir: FileId, question: &Q) -> Option<Q::Answer> {
         if !dir.is_directory() {
             return Box::pin(self.answer_as_mapper(dir, question)).await;
+        }
+        if Q::READS_ALL_NAMES {
+            self.directories.hushes.outlast(dir).await;
         }
         let guard = self.as_owner(dir, Mode::Shared).await?;
         self.counters.questions_answered.update(|count| count + 1);

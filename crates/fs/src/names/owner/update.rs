@@ -13,12 +13,16 @@ use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
 use super::Description;
-use super::pending_request::{Order, PendingRequest, Reading};
+use super::pending_request::{Order, PendingRequest};
+use super::reading::Reading;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
 use crate::names::entries::Target;
 use crate::space::Reservation;
 use crate::{Error, Fs, Result, peers};
+
+/// An update that has been overtaken more often than this is confirmed with the directory locked.
+const RENEWALS_MAX: u32 = 2;
 
 /// The change of one entry. `None` stands for an absent name.
 #[derive(Serialize, Deserialize)]
@@ -92,7 +96,7 @@ impl Fs {
             let Some(file) = steps.first().and_then(Step::file) else {
                 return (Verdict::Declined, Reading::now());
             };
-            let order = Order { asker, pending_request: PendingRequest::Update(file), reading };
+            let order = Order::new(asker, PendingRequest::Update(file), reading);
             let serve = Box::pin(fs.serve_update(order, dir, &description, &steps));
             let verdict = match fs.run_pending_request(asker, order.pending_request, serve).await {
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
@@ -106,7 +110,7 @@ impl Fs {
 
     async fn serve_update(
         &self,
-        order: Order,
+        mut order: Order,
         dir: FileId,
         description: &Description,
         steps: &[Step<'_>],
@@ -115,16 +119,44 @@ impl Fs {
             return Ok(Verdict::Declined);
         }
         self.room_to_free().await?;
-        let Some(guard) = self.as_owner(dir, Mode::Exclusive).await else { return Ok(Verdict::Declined) };
+        for renewals in 0.. {
+            let may_renew = renewals < RENEWALS_MAX && order.is_in_term();
+            if let Some(verdict) = self.try_update(order, dir, description, steps, may_renew).await? {
+                return Ok(verdict);
+            }
+            let Some(renewed) = Box::pin(self.renew(order, dir)).await else { break };
+            order = renewed;
+        }
+        Ok(Verdict::Declined)
+    }
+
+    /// `None` if it has been overtaken, and the caller `may_renew` it.
+    async fn try_update(
+        &self,
+        order: Order,
+        dir: FileId,
+        description: &Description,
+        steps: &[Step<'_>],
+        may_renew: bool,
+    ) -> Result<Option<Verdict>> {
+        let Some(guard) = self.as_owner(dir, Mode::Exclusive).await else {
+            return Ok(Some(Verdict::Declined));
+        };
         self.provisionally(async |provisional| {
-            let locked = provisional.load_exclusive(dir, guard).await?;
+            // One that is to be renewed tells nobody anything, and so waits for no commit.
+            let locked = provisional.load_unread(dir, guard).await?;
+            let order = match self.is_overtaken(order, &locked, steps.iter().map(|step| &*step.name)) {
+                true if may_renew && !locked.is_cached_above.get() => return Ok(None),
+                true => order.without_term(),
+                false => order,
+            };
             // If the directory is gone or the pool is empty, the asker takes the lock and deals with that itself.
             let verdict =
                 self.update(order, &locked, description, steps).await.inspect_err(|_| locked.disown());
             provisional.rest_on(locked.last_change.get());
             drop(locked);
             failpoint("fs.update.owner_before_durable").await;
-            verdict
+            verdict.map(Some)
         })
         .await
     }
@@ -140,7 +172,6 @@ impl Fs {
         if dir.is_prepared() || *description != Description::of(self, dir).await? {
             return Ok(Verdict::Declined);
         }
-        let order = self.unless_overtaken(order, dir, steps.iter().map(|step| &*step.name));
         let space = Reservation::empty(&self.pool);
         let (time, mut edit) = (now(), Edit::new(self, dir, &space));
         for (step, steps_left) in steps.iter().zip((0..steps.len()).rev()) {
