@@ -395,3 +395,27 @@ fn a_directory_that_is_moved_and_removed_before_its_node_has_followed_does_not_l
     drop((moved, stayed));
     farm.finish();
 }
+
+/// The second try gets a private inode for a source that is called like its target, and the kernel checks the right to change that.
+#[test]
+fn a_second_try_moves_the_directory_that_has_replaced_its_source() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    farm.shell("cd 0; mkdir -p from/dir next/dir to/dir");
+    let holds = |step: &str| node.log().matches(&format!("failpoint fuse.{step}")).count();
+    let renamed = thread::scope(|scope| {
+        node.set_failpoints("fuse.rename.begin hold");
+        let caller = scope.spawn(|| sys::rename(farm.path(1, "from/dir"), farm.path(1, "to/dir")));
+        node.wait_for_failpoint("fuse.rename.begin");
+        farm.shell("cd 0; mv to/dir moved; mv from old; mv next from");
+        node.set_failpoints("fuse.getattr.private hold");
+        wait_until("the source to be checked", || holds("getattr.private") > 0 || caller.is_finished());
+        assert!(!caller.is_finished());
+        farm.shell("cd 0; mkdir -p new/mark; mv -T new from/dir");
+        node.set_failpoints("");
+        caller.join().unwrap()
+    });
+    assert_eq!(renamed, Ok(()));
+    assert!(farm.path(0, "to/dir/mark").exists());
+    farm.finish();
+}

@@ -143,7 +143,8 @@ impl Adapter {
         }
         let is_current = origin == Origin::Here && doubts == Some(self.cache.doubts.count.get());
         let dentry = is_current.then(|| self.timeout_for_name((parent, name), (&inode, &entry), request));
-        let sighting = if origin == Origin::Private { Sighting::Private } else { Sighting::Shared(inode.id) };
+        let sighting =
+            if origin == Origin::Private { Sighting::Private(inode.id) } else { Sighting::Shared(inode.id) };
         Ok((inode.entry(attributes).trusted_for(dentry.flatten()), sighting, entry.kind))
     }
 

@@ -26,7 +26,7 @@ pub enum Sighting {
     Nothing,
     Shared(NodeId),
     /// An inode that no other thread is given, and that the kernel may as well mark dead.
-    Private,
+    Private(NodeId),
 }
 
 #[derive(Default)]
@@ -114,7 +114,8 @@ impl Sightings {
 
     /// Whether either of the last two names that `thread` has looked up was that of `inode`.
     pub fn has_found(&self, thread: u32, inode: NodeId) -> bool {
-        let has = |seen: &Thread| seen.names.iter().flatten().any(|(_, it)| *it == Sighting::Shared(inode));
+        let either = [Sighting::Shared(inode), Sighting::Private(inode)];
+        let has = |seen: &Thread| seen.names.iter().flatten().any(|(_, it)| either.contains(it));
         self.threads.borrow().get(&thread).is_some_and(has)
     }
 

@@ -149,7 +149,7 @@ impl Adapter {
                 // The kernel holds what it has found, and has found a source.
                 Some((Sighting::Shared(inode), _)) => inode == trusted.id || self.inode(inode).is_err(),
                 Some((Sighting::Nothing, _)) => index == 0,
-                Some((Sighting::Private, _)) => false,
+                Some((Sighting::Private(_), _)) => false,
                 None => true,
             };
             if !is_earlier_calls {
