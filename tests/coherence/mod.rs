@@ -10,6 +10,7 @@ mod linking;
 mod mapping;
 mod moving;
 mod names;
+mod publishing;
 mod removing;
 mod renaming;
 mod responders;

@@ -82,7 +82,7 @@ pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;
 pub use mkfs::{find_occupant, mkfs, mkfs_for, read_either_place, read_superblock};
 pub use mount::Config;
-pub use names::{LINKS_MAX, Place};
+pub use names::{LINKS_MAX, NewName, Place};
 pub use permissions::{ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
 pub use silent::PagesPin;
 pub use space::Unmapping;

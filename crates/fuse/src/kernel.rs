@@ -200,9 +200,15 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
-    /// The same, for a request in the name of user `uid`. That can be quicker to tell.
-    fn is_checking_as(&self, thread: u32, _uid: u32) -> LocalBoxFuture<'static, bool> {
-        self.is_checking(thread)
+    /// The same for a request in the name of user `uid`, with the kind of call. This is quicker, but the request must not have
+    /// had its reply.
+    fn check_by(&self, _thread: u32, _uid: u32) -> LocalBoxFuture<'static, Option<Check>> {
+        Box::pin(async { None })
+    }
+
+    /// Whether `thread` is looking up the last name of a [`Check::OfCreate`]. That request must not have had its reply.
+    fn is_about_to_create(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
     }
 
     /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them. Only if it
@@ -432,6 +438,19 @@ pub enum Purpose {
     },
     /// It has come through `io_uring` or from a 32-bit program, or its thread may not be looked at.
     Unknown,
+}
+
+/// The call for which the kernel checks a directory's permissions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Check {
+    /// An `open` with `O_CREAT` and `O_EXCL`.
+    OfCreate,
+    /// A rename without flags.
+    OfRename,
+    /// An `unlink`, or perhaps an `rmdir`.
+    OfRemoval,
+    /// Any other, or one that cannot be told.
+    Plain,
 }
 
 /// Where the bytes of a `READ` go.

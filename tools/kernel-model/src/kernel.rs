@@ -176,6 +176,11 @@ impl Kernel {
         self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_checking.get())
     }
 
+    /// Whether `fuse_atomic_open` is on the stack of a process that may create a file.
+    pub fn is_in_atomic_open(&self, pid: u32) -> bool {
+        self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_in_atomic_open.get())
+    }
+
     /// Whether a reply has woken a process that has neither slept nor returned since. See [`Process::run`].
     pub fn is_runnable(&self, pid: u32) -> bool {
         self.threads.borrow().get(&pid).is_some_and(|thread| thread.is_runnable.get())

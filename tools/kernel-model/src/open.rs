@@ -109,7 +109,8 @@ impl Process {
                 Last::Found(dentry) => self.open_existing(dentry, flags).await,
             }
         });
-        self.shown_as(crate::Call::Open, call).await
+        let is_exclusive = flags & (O_CREAT | O_EXCL) == O_CREAT | O_EXCL;
+        self.shown_as(if is_exclusive { crate::Call::Create } else { crate::Call::Open }, call).await
     }
 
     /// An `open` of the root, and `open_by_handle_at` with `O_PATH`.
@@ -168,7 +169,12 @@ impl Process {
         let may_create = self.may_create(&place.directory).await;
         let dentry = match cached {
             Some(negative) => negative,
-            None => self.lookup_locked(place, intent).await?,
+            None => {
+                self.thread.is_in_atomic_open.set(true);
+                let found = self.lookup_locked(place, intent).await;
+                self.thread.is_in_atomic_open.set(false);
+                found?
+            }
         };
         if dentry.inode().is_some() {
             return Ok(Last::Found(dentry));

@@ -78,6 +78,7 @@ pub(crate) struct Thread {
     pub is_asleep: Cell<bool>,
     pub call: Cell<Call>,
     pub is_checking: Cell<bool>,
+    pub is_in_atomic_open: Cell<bool>,
     /// The paths of its last rename.
     pub paths: RefCell<[String; 2]>,
 }
@@ -88,6 +89,8 @@ pub(crate) struct Thread {
 pub enum Call {
     Stat,
     Open,
+    /// With `O_CREAT` and `O_EXCL`.
+    Create,
     /// With its flags.
     Rename(u32),
     Remove,

@@ -104,6 +104,8 @@ bugs! {
     TrustComesLate = "trust-comes-late",
     /// Let the kernel move a dentry that has a timeout.
     TimeoutMovesAlong = "timeout-moves-along",
+    /// Presume the source of a rename absent, and not its target.
+    SourcePresumedAbsent = "source-presumed-absent",
     /// Go on trusting names after a void lease, until their locks are surrendered.
     NameOutlivesLease = "name-outlives-lease",
     /// Go on trusting the name of an owned directory whose access lock has gone.

@@ -7,7 +7,7 @@ use allmend_format::{BLOCK_BYTES, FileId};
 use allmend_locks::Mode;
 
 use super::entries::{Target, check_name};
-use super::owner::{Asker, Description, Reach};
+use super::owner::{Asker, Description, NewName, Reach};
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
@@ -58,6 +58,13 @@ impl Fs {
     ) -> Result<(Entry, Handle)> {
         loop {
             let made = self.make_then(dir, name, new, caller, |entry, file| (entry, self.handle(file))).await;
+            self.note_new_name(dir, NewName::Created, matches!(made, Err(Error::Exists)));
+            // The name may have been presumed absent, and a new file is paid for before the owner is asked.
+            if matches!((&made, if_exists), (Err(Error::NoSpace | Error::OverQuota), IfExists::Fail))
+                && matches!(Box::pin(self.resolve(dir, name)).await, Ok((Some(_), _)))
+            {
+                return Err(Error::Exists);
+            }
             let (Err(Error::Exists), IfExists::Open { rights, truncate }) = (&made, if_exists) else {
                 return made;
             };

@@ -31,6 +31,7 @@ use crate::{Fs, Result};
 pub(crate) use entries::check_name;
 pub use make::LINKS_MAX;
 pub use moves::Place;
+pub use owner::NewName;
 
 /// What a node knows of directories, besides the inodes whose locks it has.
 #[derive(Default)]

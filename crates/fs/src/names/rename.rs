@@ -12,7 +12,7 @@ use allmend_locks::Mode;
 use futures::future::try_join_all;
 
 use super::entries::check_name;
-use super::owner::{Asker, Call, TRIES_MAX};
+use super::owner::{Asker, Call, NewName, TRIES_MAX};
 use super::remove::expect_removable;
 use super::scope::Origin;
 use crate::inode::txn::Edit;
@@ -42,7 +42,11 @@ impl Fs {
         loop {
             match self.rename_within_quota(names, rule, caller).await {
                 Err(Error::OtherQuota) => Box::pin(self.catch_up_for_rename(names)).await?,
-                renamed => return renamed,
+                renamed => {
+                    let was_vacant = matches!(renamed, Ok(Renamed { other: None, .. }));
+                    self.note_new_name(names[1].0, NewName::Renamed, !was_vacant);
+                    return renamed;
+                }
             }
         }
     }

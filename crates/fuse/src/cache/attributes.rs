@@ -189,6 +189,10 @@ impl Attributes {
         self.expiries.get()
     }
 
+    pub(super) fn timeout_end(&self) -> Instant {
+        self.timeout_end.get()
+    }
+
     pub(super) fn note_timeout(&self, end: Instant) {
         self.timeout_end.update(|last| last.max(end));
     }

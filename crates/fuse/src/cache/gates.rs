@@ -71,6 +71,13 @@ impl Gate {
 }
 
 impl Inode {
+    /// A mark that stays the same for as long as every check of this directory must send a request. `None` if some need not.
+    pub fn closed_gate(&self) -> Option<Instant> {
+        let (gate, end) = (self.gate(), self.attributes.timeout_end());
+        let has_ended = end == Instant::ZERO || gate.lateness().is_some_and(|late| end + late <= now());
+        (has_ended && gate.grants.are_in()).then(|| gate.granted_at.get())
+    }
+
     /// The deadline of a directory's long timeout, with a mark that tells it from any after a change. `None` once the directory
     /// may have changed, or its lock have gone.
     pub fn long_timeout(&self) -> Option<(Instant, u64)> {

@@ -42,8 +42,13 @@ impl Adapter {
         if !file.is_directory() {
             return self.fs.getattr(file).await.map(Learnt::All);
         }
+        let is_second = self.visits.end(thread, inode.id);
         // Whoever is shown a hot directory's times makes its owner confirm the changes that are on their way.
-        let is_check = self.fs.is_hot(file) && self.cache.kernel.is_checking_as(thread, uid).await;
+        let check = match self.fs.is_hot(file) && !self.interrupts.is_abandoned(request) {
+            true => self.cache.kernel.check_by(thread, uid).await,
+            false => None,
+        };
+        let is_check = check.map(|check| self.visits.begin(thread, inode, check, is_second)).is_some();
         if is_check && let Some(rights) = Box::pin(self.rights_at_home(inode, thread)).await {
             return Ok(Learnt::Rights(rights));
         }

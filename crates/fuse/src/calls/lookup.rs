@@ -19,6 +19,7 @@ use rustix::io::Errno;
 use super::caller::Sender;
 use super::names::in_directory;
 use super::sightings::Sighting;
+use super::vacancies::Outcome;
 use super::{Adapter, Answer};
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::{Attributes, count, placeholder, to_wire};
@@ -88,7 +89,19 @@ impl Adapter {
             Box::pin(self.put_back(dropped, thread, is_ours)).await;
         }
         let (expected, open_before) = (self.expected_under(&name), parent.long_timeout());
-        let told = self.tell_name(parent, &name, request).await;
+        let known = self.known_as(&name).map(|inode| inode.id);
+        let told = match self.passes_for_absent(parent, &name, request).await {
+            true => Err(Errno::NOENT),
+            false => self.tell_name(parent, &name, request).await,
+        };
+        self.visits.looked_up(thread, &name, || match (&told, known) {
+            (Ok((_, Sighting::Shared(id), FileKind::Regular)), _) => {
+                let found = self.cache.inode(*id).filter(|inode| !inode.attributes.is_made_up());
+                found.map_or(Outcome::Other, |inode| Outcome::File { links: inode.attributes.told().nlink })
+            }
+            (Err(Errno::NOENT), Some(known)) => Outcome::Contradiction(known),
+            _ => Outcome::Other,
+        });
         if matches!(told, Err(Errno::NOENT)) && self.recounts.are_due() {
             Box::pin(self.recount_before_link(thread)).await;
         }

@@ -42,6 +42,11 @@ pub fn translate(thread: u32, call: Call, place: u64) -> Call {
     if is_x86 && of_i386(call).is_some() && is_by_int_80() { (FOREIGN, arguments) } else { call }
 }
 
+/// Whether [`translate`] would leave `call` as it is, without reading anything.
+pub fn is_plainly_native(call: Call, place: u64) -> bool {
+    call.0 & X32 == 0 && place > u32::MAX.into() && !(cfg!(target_arch = "x86_64") && of_i386(call).is_some())
+}
+
 /// Whether the program of `thread` has pointers of 32 bits. Its auxiliary vector begins with a small number, and then a
 /// value that is not 0.
 pub fn has_short_words(thread: u32) -> bool {

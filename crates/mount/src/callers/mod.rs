@@ -1,5 +1,6 @@
 //! What `/proc` shows of the programs that call: their credentials, their state and their system calls.
 
+pub mod checks;
 pub mod descriptors;
 pub mod dialects;
 mod kept;

@@ -6,8 +6,7 @@ use std::os::unix::fs::FileExt;
 use allmend_fuse::{Purpose, climbs, ending};
 
 use crate::callers::dialects::{FOREIGN, OTHER};
-use crate::callers::procfs::{is_in_first_user_namespace, read};
-use crate::callers::syscall::{Memory, bare_registers, registers};
+use crate::callers::syscall::{Memory, registers};
 
 /// No page is smaller.
 const PIECE_BYTES: u64 = 4096;
@@ -110,48 +109,6 @@ pub fn open_flags(thread: u32) -> Option<libc::c_int> {
         (libc::SYS_creat, _) => libc::O_CREAT | libc::O_WRONLY | libc::O_TRUNC,
         _ => return None,
     })
-}
-
-/// See [`Kernel::is_checking_as`](allmend_fuse::Kernel::is_checking_as). Only the thread's stack shows how far a `stat` has come.
-/// To read that takes `CAP_SYS_ADMIN` on the host, and longer than all the rest of a call.
-///
-/// A ring may be at work behind any call's registers, but leaves every `statx` to a worker (`io_statx_prep`).
-pub fn is_checking(thread: u32, uid: u32) -> bool {
-    // This waits until it sleeps, and so has a stack that stands still.
-    let Some(call) = bare_registers(thread) else { return false };
-    // An overlay asks in the name of whoever has mounted it (`ovl_override_creds`), which takes root or a user namespace.
-    let is_direct = || uid != 0 && is_in_first_user_namespace(thread);
-    call.is_some_and(|(number, arguments)| {
-        never_stats(number, arguments) || only_changes(number) && is_direct()
-    }) || read(thread, "stack")
-        .is_some_and(|stack| stack.split(|byte| b" +.".contains(byte)).any(|name| name == b"fuse_permission"))
-}
-
-/// Whether a call has no use for a directory's times, unless it goes through an overlay.
-fn only_changes(number: libc::c_long) -> bool {
-    match number {
-        libc::SYS_openat | libc::SYS_mkdirat | libc::SYS_unlinkat | libc::SYS_renameat2 => true,
-        libc::SYS_linkat | libc::SYS_symlinkat | libc::SYS_fchmodat | libc::SYS_utimensat => true,
-        // Not `rmdir`, whose number is that of an `lstat` by `int 0x80`.
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_renameat | libc::SYS_rename | libc::SYS_mkdir | libc::SYS_unlink | libc::SYS_chmod => true,
-        _ => false,
-    }
-}
-
-/// Whether a call has no use for a directory's times. Any change may have: an overlay copies them (`ovl_copy_up_one`).
-fn never_stats(number: libc::c_long, arguments: [u64; 6]) -> bool {
-    let only_reads = |flags| flags as libc::c_int & (libc::O_ACCMODE | libc::O_CREAT | libc::O_TRUNC) == 0;
-    match number {
-        libc::SYS_openat => only_reads(arguments[2]),
-        libc::SYS_readlinkat | libc::SYS_faccessat | libc::SYS_faccessat2 => true,
-        libc::SYS_chdir | libc::SYS_execve => true,
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_open => only_reads(arguments[1]),
-        #[cfg(target_arch = "x86_64")]
-        libc::SYS_access | libc::SYS_readlink => true,
-        _ => false,
-    }
 }
 
 /// Some calls take a null path to mean their descriptor.

@@ -35,6 +35,8 @@ const READS: [libc::c_long; 5] =
 /// `UIO_MAXIOV`.
 const SEGMENTS_MAX: u64 = 1024;
 
+static CALLS: Kept = Kept::new("syscall");
+
 /// The number of a system call, and its arguments.
 pub(crate) type Call = (libc::c_long, [u64; 6]);
 
@@ -54,6 +56,12 @@ pub(crate) fn registers(thread: u32) -> Option<Call> {
 /// The same without the look at its stack, which takes ten times as long. The outer `None` says that it keeps running.
 pub(super) fn bare_registers(thread: u32) -> Option<Option<Call>> {
     Some(parse_registers(&call_line(thread)?).map(|(call, place)| dialects::translate(thread, call, place)))
+}
+
+/// The same if it sleeps already, and none of its memory need be read.
+pub(super) fn registers_at_once(thread: u32) -> Option<Call> {
+    let (call, place) = parse_registers(str::from_utf8(CALLS.read(thread, &mut [0; 256])?).ok()?)?;
+    dialects::is_plainly_native(call, place).then_some(call)
 }
 
 /// See [`Kernel::is_in_queued_try`](allmend_fuse::Kernel::is_in_queued_try). Without its stack, only a plain read is ruled out.
@@ -80,7 +88,6 @@ fn moves_no_files_bytes(thread: u32, (number, [fd, ..]): Call) -> bool {
 
 /// What `/proc` says of the call in which `thread` sleeps: nothing if it may not be looked at. `None` if it keeps running.
 fn call_line(thread: u32) -> Option<String> {
-    static CALLS: Kept = Kept::new("syscall");
     let line = || String::from_utf8_lossy(CALLS.read(thread, &mut [0; 256]).unwrap_or_default()).into_owned();
     once_asleep(line, || super::procfs::ticks_of(thread))
 }

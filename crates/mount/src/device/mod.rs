@@ -27,8 +27,8 @@ use allmend_fuse::protocol::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use allmend_fuse::protocol::notification::Notification;
 use allmend_fuse::protocol::reply::Reply;
 use allmend_fuse::{
-    Buffer, Credentials, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Transfer, Walker, Write,
-    WriteCall,
+    Buffer, Check, Credentials, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Transfer, Walker,
+    Write, WriteCall,
 };
 use bytes::Bytes;
 use futures::FutureExt;
@@ -37,6 +37,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
+use crate::callers::checks::{self, Glances};
 use crate::callers::priority::{LOAN, Loan};
 use crate::callers::procfs::{self, Procfs};
 use crate::callers::{purposes, syscall, writers};
@@ -59,6 +60,7 @@ pub struct Device {
     timeouts: Timeouts,
     notifier: Notifier,
     procfs: Procfs,
+    glances: Glances,
     pub board: Rc<Board>,
     own_calls: OwnCalls,
     connection: Connection,
@@ -80,6 +82,7 @@ impl Device {
             timeouts: Timeouts::new()?,
             notifier,
             procfs,
+            glances: Glances::default(),
             board: Board::new()?,
             own_calls,
             connection,
@@ -283,12 +286,25 @@ impl Kernel for Device {
     }
 
     fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        self.is_checking_as(thread, 0)
+        let look = spawn_blocking(move || checks::check(thread, 0).is_some());
+        look.map(Result::unwrap_or_default).boxed_local()
     }
 
-    fn is_checking_as(&self, thread: u32, uid: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || purposes::is_checking(thread, uid));
-        look.map(Result::unwrap_or_default).boxed_local()
+    fn check_by(&self, thread: u32, uid: u32) -> LocalBoxFuture<'static, Option<Check>> {
+        match self.glances.check(thread, uid) {
+            Some(check) => std::future::ready(check).boxed_local(),
+            None => spawn_blocking(move || checks::check(thread, uid))
+                .map(Result::unwrap_or_default)
+                .boxed_local(),
+        }
+    }
+
+    fn is_about_to_create(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let look = move || checks::is_about_to_create(thread);
+        match self.glances.is_about_to_create(thread) {
+            Some(is) => std::future::ready(is).boxed_local(),
+            None => spawn_blocking(look).map(Result::unwrap_or_default).boxed_local(),
+        }
     }
 
     fn buffer_of(

@@ -11,7 +11,7 @@ use allmend_env::sim::Host;
 use allmend_env::{self as env, Task, sleep};
 use allmend_fs::{FileId, Fs};
 use allmend_fuse::{
-    Adapter, Credentials, Features, NodeId, Notification, Posted, Purpose, Reply, Rights, Sight, Walk,
+    Adapter, Check, Credentials, Features, NodeId, Notification, Posted, Purpose, Reply, Rights, Sight, Walk,
     Walker, ending,
 };
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
@@ -312,7 +312,7 @@ impl allmend_fuse::Kernel for Machine {
 
     fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
         let purpose = match self.kernel.call_of(thread) {
-            Call::Stat | Call::Open => Purpose::Look { climbs: false },
+            Call::Stat | Call::Open | Call::Create => Purpose::Look { climbs: false },
             Call::Rename(flags) => {
                 // Not every node may read its callers' memory.
                 let paths = self.kernel.paths_of(thread).filter(|_| self.mount.number.is_multiple_of(2));
@@ -328,6 +328,20 @@ impl allmend_fuse::Kernel for Machine {
 
     fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         std::future::ready(self.kernel.is_checking(thread)).boxed_local()
+    }
+
+    fn check_by(&self, thread: u32, _: u32) -> LocalBoxFuture<'static, Option<Check>> {
+        let check = match self.kernel.call_of(thread) {
+            Call::Create => Check::OfCreate,
+            Call::Rename(0) => Check::OfRename,
+            Call::Remove => Check::OfRemoval,
+            _ => Check::Plain,
+        };
+        std::future::ready(self.kernel.is_checking(thread).then_some(check)).boxed_local()
+    }
+
+    fn is_about_to_create(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        std::future::ready(self.kernel.is_in_atomic_open(thread)).boxed_local()
     }
 
     fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight> {

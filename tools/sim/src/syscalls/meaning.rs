@@ -130,7 +130,7 @@ impl<'a> Meaning<'a> {
     }
 
     /// `None` if the call ended before the last name was found or missed.
-    fn walk(&mut self, steps: &[Step]) -> Result<Option<End>, Fault> {
+    fn walk(&mut self, steps: &[Step], is_end_moot: bool) -> Result<Option<End>, Fault> {
         let mut end = None;
         for step in steps {
             let directory = self.ident(step.directory)?;
@@ -143,6 +143,7 @@ impl<'a> Meaning<'a> {
                 self.judged(directory, SEARCH, true);
             }
             match name {
+                Some(_) if step.is_last && found.is_none() && is_end_moot => {}
                 Some(name) => self.sees_names(names::Op::Finds(name, found)),
                 None if found.is_none() => {
                     return Err(Fault::Wrong("a directory that is always there was missing"));
@@ -156,7 +157,11 @@ impl<'a> Meaning<'a> {
 
     fn on_paths(&mut self) -> Result<(), Fault> {
         let [first, second] = &self.record.walks;
-        match (&self.record.call, self.walk(first)?, self.walk(second)?) {
+        // No program learns that these new names were absent at their lookups. What the calls did is judged all the same.
+        let is_created = matches!(self.record.call, Call::Open(flags, Some(_)) if flags & O_EXCL != 0)
+            && (self.record.sent_change || self.is_unanswered());
+        let is_replaced = matches!(self.record.call, Call::Rename(0));
+        match (&self.record.call, self.walk(first, is_created)?, self.walk(second, is_replaced)?) {
             (Call::Link, Some(old), Some(new)) => self.link(old, new),
             (Call::Rename(flags), Some(old), Some(new)) => self.rename(old, new, *flags),
             (Call::Link | Call::Rename(_), ..) | (_, None, _) => self.walk_failed(),

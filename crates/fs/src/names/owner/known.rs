@@ -39,8 +39,18 @@ impl Fs {
         locked.known_permissions().filter(|_| env::now() < self.valid_until(&locked))
     }
 
+    /// Says that the next lookup of `name` in `dir` is probably for a call that will take it away.
+    pub fn expect_removal(&self, dir: FileId, name: &[u8]) {
+        self.directories.routes.with(dir, |route| route.doomed_name = Some(name.into()));
+    }
+
     /// Notes what the owner of `dir` has said of `name`, to a question that was asked at that time.
     pub(crate) fn learn_name(&self, dir: FileId, name: &[u8], found: Option<Target>, asked_at: Instant) {
+        self.directories.routes.with(dir, |route| {
+            if route.doomed_name.take_if(|doomed| **doomed == *name).is_some() {
+                route.doomed = found.map(|target| target.file);
+            }
+        });
         match found {
             Some(target) => self.with_known_names(target.file, |names| {
                 if names.is_steady_since(asked_at) {

@@ -8,7 +8,7 @@
 //!
 //! - `ownership`: when a node becomes an owner, and when it stops.
 //! - `route`: finding the owner, and asking it questions.
-//! - `access`, `known`: what other nodes may remember without asking.
+//! - `access`, `known`: what other nodes may remember without asking. `vacancy`: what they may guess.
 //! - `listing`: telling them only what is new.
 //!
 //! A change is made where its files' locks are. Either way it is one request, and one commit of the owner's decides it.
@@ -31,6 +31,7 @@ mod reading;
 mod receipt;
 mod route;
 mod update;
+mod vacancy;
 
 pub(crate) use access::Accesses;
 pub(super) use access::Description;
@@ -41,6 +42,7 @@ pub(super) use listing::Listings;
 pub(super) use pending_request::PendingRequests;
 pub(super) use receipt::{CallId, Lanes};
 pub(super) use route::{Reach, Routes, TRIES_MAX};
+pub use vacancy::NewName;
 
 impl crate::Fs {
     /// Answers other nodes about the directories that this one owns.

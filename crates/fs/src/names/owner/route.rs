@@ -46,14 +46,16 @@ pub(super) struct Route {
     owner: NodeId,
     /// How often this node has turned to it, since [`Fs::take_busy_owners`] was last called.
     uses: u64,
-    /// When it last answered a question.
+    /// When it last answered.
     heard_at: Instant,
     /// Whether it has died or left.
     has_gone: bool,
     /// When it was last asked only in order to see that it is the owner still.
     checked_at: Instant,
     /// Whether no change has been sent to it since.
-    is_fresh: bool,
+    pub is_fresh: bool,
+    /// For each kind of [`NewName`](super::NewName), how many more to ask about.
+    pub wariness: [u8; 2],
     /// The last name that it called absent, and when it was asked.
     pub last_absent: Option<(Box<[u8]>, Instant)>,
     /// The last file that a lookup had to fetch, until it is removed.
@@ -62,6 +64,9 @@ pub(super) struct Route {
     removals: u32,
     /// Whether the last lookup found a file that this node has been writing, as the first of a rename does.
     pub has_found_own: bool,
+    /// A name that its caller has been seen to be removing, and then the file that was found under it.
+    pub doomed_name: Option<Box<[u8]>>,
+    pub doomed: Option<FileId>,
 }
 
 impl Route {
@@ -93,6 +98,11 @@ impl Routes {
         self.with(dir, |route| route.has_gone = true);
     }
 
+    /// Notes that `owner` has just made or refused a change in `dir`.
+    pub(super) fn note_verdict(&self, dir: FileId, owner: NodeId) {
+        self.with(dir, |route| (route.owner == owner).then(|| route.heard_at = env::now()));
+    }
+
     fn note(&self, dir: FileId, owner: NodeId) {
         self.0.borrow_mut().insert(
             dir,
@@ -103,10 +113,13 @@ impl Routes {
                 has_gone: false,
                 checked_at: Instant::ZERO,
                 is_fresh: false,
+                wariness: [0; 2],
                 last_absent: None,
                 fetched: None,
                 removals: 0,
                 has_found_own: false,
+                doomed_name: None,
+                doomed: None,
             },
         );
     }
@@ -118,7 +131,9 @@ impl Routes {
             if route.fetched.replace(file).is_some() {
                 route.removals = 0;
             }
-            std::mem::take(&mut route.has_found_own) || route.removals >= REMOVALS_IN_A_ROW
+            std::mem::take(&mut route.has_found_own)
+                || route.doomed == Some(file)
+                || route.removals >= REMOVALS_IN_A_ROW
         });
         if is_doomed == Some(true) { Mode::Exclusive } else { Mode::Shared }
     }

@@ -76,6 +76,7 @@ impl Fs {
         };
         failpoint("fs.update.after_answer").await;
         if let Some(verdict @ (Verdict::Done | Verdict::Found(_))) = verdict {
+            self.directories.routes.note_verdict(dir, owner);
             return Ok(verdict);
         }
         match verdict {

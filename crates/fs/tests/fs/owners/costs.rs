@@ -1,5 +1,7 @@
 //! What the calls in an owned directory cost, counted in requests and messages.
 
+use std::cell::Cell;
+use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{sim, sleep};
@@ -77,6 +79,72 @@ fn a_publish_is_two_requests_besides_the_lookups() {
         // Two of the three lookups are questions. The asker knows the name that it has just given.
         assert_eq!(rise(&owner, "/cluster/messages_received", publish("second")).await, 2 + 2);
     });
+}
+
+#[test]
+fn a_publish_whose_new_names_are_presumed_absent_is_two_requests_in_all() {
+    on_volume(256 * MIB, async |rig| {
+        let (owner, asker, dir) = owned_directory(rig).await;
+        let publish = |frame: &'static [u8]| {
+            asker.run(async move |fs| {
+                fs.presume_absent(dir, b"part");
+                put(fs, dir, "part", b"frame").await.unwrap();
+                fs.presume_absent(dir, frame);
+                fs.rename(dir, b"part", dir, frame, Rename::Replace).await.unwrap();
+            })
+        };
+        publish(b"first").await;
+        assert_eq!(rise(&owner, "/cluster/messages_received", publish(b"second")).await, 2);
+    });
+}
+
+#[test]
+fn pollers_do_not_make_the_changes_of_a_directory_wait_for_each_other() {
+    on_volume_with_slots(1, 16, 512 * MIB, async |rig| {
+        let (nodes, dir) = crowd(rig).await;
+        let publish = |node: &Node, part: usize| {
+            node.run(async move |fs| {
+                let (part, began) = (part.to_string(), sim::elapsed());
+                for _ in 0..20 {
+                    put(fs, dir, &part, b"frame").await.unwrap();
+                    fs.unlink(dir, part.as_bytes()).await.unwrap();
+                }
+                sim::elapsed() - began
+            })
+        };
+        let all =
+            async || join_all((1..12).map(|it| publish(&nodes[it], it))).await.into_iter().max().unwrap();
+        let (alone, is_over) = (all().await, Rc::new(Cell::new(false)));
+        let poll = |node: &Node| {
+            let is_over = is_over.clone();
+            node.run(async move |fs| {
+                while !is_over.get() {
+                    names(fs, dir).await;
+                }
+            })
+        };
+        let (polled, _) = tokio::join!(
+            async { (all().await, is_over.set(true)).0 },
+            join_all(nodes[12..].iter().map(poll))
+        );
+        assert!(polled < alone * 3 / 2, "{polled:?} against {alone:?}");
+    });
+}
+
+/// Sixteen nodes, a millisecond from the first, and a directory that that owns.
+async fn crowd(rig: &Rig) -> (Vec<Node>, FileId) {
+    let mut nodes = Vec::new();
+    for _ in 0..14 {
+        nodes.push(rig.mount().await);
+    }
+    let (owner, asker, dir) = owned_directory(rig).await;
+    nodes.push(asker);
+    for node in &nodes {
+        sim::set_link_delay(node.host, owner.host, Duration::from_millis(1));
+        sim::set_link_delay(owner.host, node.host, Duration::from_millis(1));
+    }
+    nodes.insert(0, owner);
+    (nodes, dir)
 }
 
 #[test]
