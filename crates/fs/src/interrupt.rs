@@ -109,10 +109,15 @@ impl Drop for Entrusted {
 /// Must precede a request that has another node make a change, and be kept until that is made or can never be.
 pub(crate) fn entrust() -> Result<Entrusted> {
     check()?;
-    let interrupt = CURRENT.try_with(Interrupt::clone).unwrap_or_default();
+    let interrupt = current();
     interrupt.0.begin();
     interrupt.0.entrusted.update(|count| count + 1);
     Ok(Entrusted(interrupt))
+}
+
+/// That of the running call, for another task that is to act for it.
+pub(crate) fn current() -> Interrupt {
+    CURRENT.try_with(Interrupt::clone).unwrap_or_default()
 }
 
 /// Fails if the running call has been interrupted.
@@ -135,7 +140,7 @@ pub(crate) fn act() -> Result<()> {
 
 /// Waits until the running call is hurried.
 pub(crate) async fn hurried() {
-    let Interrupt(state) = CURRENT.try_with(Interrupt::clone).unwrap_or_default();
+    let Interrupt(state) = current();
     while !state.is_hurried.get() {
         state.change.notified().await;
     }

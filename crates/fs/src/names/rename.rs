@@ -12,9 +12,9 @@ use allmend_locks::Mode;
 use futures::future::try_join_all;
 
 use super::entries::check_name;
-use super::owner::{Asker, Call, NewName, TRIES_MAX};
+use super::owner::{Asker, Call, CallId, NewName, Order, TRIES_MAX};
 use super::remove::expect_removable;
-use super::scope::Origin;
+use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
 use crate::inode::{Provisional, now};
 use crate::space::Reservation;
@@ -199,8 +199,21 @@ impl Fs {
         space: &Reservation,
         origin: Origin,
     ) -> Result<Renamed> {
-        let [(from_dir, from), (to_dir, to)] = names;
         let scope = self.lock_names(provisional, names, origin).await?;
+        self.rename_locked(&scope, names, rule, caller, space, origin.forwarded).await
+    }
+
+    /// The same under a `scope` of those names.
+    pub(super) async fn rename_locked(
+        &self,
+        scope: &Scope<2>,
+        names: Names<'_>,
+        rule: Rename,
+        caller: &dyn Caller,
+        space: &Reservation,
+        forwarded: Option<(CallId, Order)>,
+    ) -> Result<Renamed> {
+        let [(from_dir, from), (to_dir, to)] = names;
         let (moved, other) = (scope.targets[0].ok_or(Error::NotFound)?, scope.targets[1]);
         let renamed = Renamed { moved: moved.file, other: other.map(|other| other.file) };
         match (rule, other) {
@@ -268,7 +281,7 @@ impl Fs {
             edits.push(edit);
         }
         failpoint("fs.rename.before_commit").await;
-        self.commit_call(origin.forwarded, &scope.inodes, edits, renamed).await?;
+        self.commit_call(forwarded, &scope.inodes, edits, renamed).await?;
         self.directories.hints.note(from_dir, from, swapped);
         self.directories.hints.note(to_dir, to, Some(moved));
         failpoint("fs.rename.after_commit").await;

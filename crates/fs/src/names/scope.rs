@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 
 use super::entries::Target;
 use super::lineage::Lineage;
-use super::owner::{CallId, TRIES_MAX};
+use super::owner::{CallId, Order, TRIES_MAX};
 use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Provisional, Shared};
 use crate::{Error, Fs, Lock, Result};
@@ -28,7 +28,7 @@ const PATIENCE: Duration = Duration::from_millis(20);
 #[derive(Clone, Copy)]
 pub(super) struct Origin {
     /// `None` if it is this node's own.
-    pub forwarded: Option<CallId>,
+    pub forwarded: Option<(CallId, Order)>,
     pub began: Instant,
     /// Whether it takes a directory back from a node that has taken it away. Otherwise it fails as [`Error::Contended`].
     pub insists: bool,

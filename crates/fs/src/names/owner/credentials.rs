@@ -19,7 +19,7 @@ pub(super) enum Query {
     MayRemove(Option<FileId>),
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Credentials {
     uid: u32,
     answers: Vec<(Query, Option<bool>)>,

@@ -174,7 +174,8 @@ impl Fs {
         guess: Option<Target>,
         caller: &Credentials,
     ) -> Result<Renamed> {
-        let origin = Origin { forwarded: Some(id), began: env::now(), insists: false };
+        let origin =
+            Origin { forwarded: Some((id, Order::forwarded(id))), began: env::now(), insists: false };
         let guess = guess.filter(|guess| self.is_plausible(guess.file));
         if let (Some(_), (dir, name)) = (guess, &call.names()[0]) {
             self.directories.hints.note(*dir, name, guess);
@@ -186,6 +187,12 @@ impl Fs {
         // by side.
         if let Some(guess) = guess {
             drop(self.locks.lock(Lock::File(guess.file).key(), Mode::Exclusive).await?);
+        }
+        if let Call::Rename { names: [(from_dir, from), (to_dir, to)], rule: Rename::Replace, .. } = call
+            && let Some(source) = guess.filter(|it| !it.is_directory() && from_dir == to_dir)
+            && let Some(renamed) = self.join_convoy(id, [from, to], source, caller).await?
+        {
+            return Ok(renamed);
         }
         let run = async |provisional: &Provisional<'_>, space: &Reservation| {
             let outcome = match call {
@@ -210,17 +217,16 @@ impl Fs {
     /// the receipt for its `files`.
     pub(crate) async fn commit_call(
         &self,
-        forwarded: Option<CallId>,
+        forwarded: Option<(CallId, Order)>,
         inodes: &[Exclusive],
         mut edits: Vec<Edit<'_>>,
         files: Renamed,
     ) -> Result<()> {
-        let Some(id) = forwarded else { return self.commit(edits).await.map(drop) };
+        let Some((id, order)) = forwarded else { return self.commit(edits).await.map(drop) };
         let edit = edits.iter_mut().find(|edit| edit.file() == id.dir).expect("the call names the directory");
         edit.write_receipt(id, files).await?;
         let mut inodes: Vec<_> = inodes.iter().collect();
         inodes.sort_by_key(|inode| inode.id != id.dir);
-        let order = Order::new(id.asker, PendingRequest::Forwarded(id.serial), Reading::default());
         if self.commit_for(order, &inodes, edits).await? { Ok(()) } else { Err(Error::Interrupted) }
     }
 }

@@ -14,11 +14,12 @@
 //! A change is made where its files' locks are. Either way it is one request, and one commit of the owner's decides it.
 //!
 //! - `asker`, `update`, `prepared`: the files stay with the node that asks.
-//! - `forward`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
+//! - `forward`, `convoy`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
 //! - `pending_request`, `reading`, `hush`: neither request takes effect after its call has failed.
 
 mod access;
 mod asker;
+mod convoy;
 mod credentials;
 mod forward;
 mod hush;
@@ -36,10 +37,11 @@ mod vacancy;
 pub(crate) use access::Accesses;
 pub(super) use access::Description;
 pub(super) use asker::Asker;
+pub(super) use convoy::Convoys;
 pub(super) use forward::Call;
 pub(super) use hush::Hushes;
 pub(super) use listing::Listings;
-pub(super) use pending_request::PendingRequests;
+pub(super) use pending_request::{Order, PendingRequests};
 pub(super) use receipt::{CallId, Lanes};
 pub(super) use route::{Reach, Routes, TRIES_MAX};
 pub use vacancy::NewName;

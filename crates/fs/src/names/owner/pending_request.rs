@@ -31,6 +31,7 @@ use allmend_format::{FileId, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use super::CallId;
 use super::reading::{Reading, Readings};
 use crate::inode::Exclusive;
 use crate::{Error, Fs, Interrupt, Lock, Result, interrupt, peers};
@@ -55,9 +56,9 @@ pub(super) enum PendingRequest {
 
 /// A pending request, as its owner knows it.
 #[derive(Clone, Copy)]
-pub(super) struct Order {
+pub struct Order {
     pub asker: NodeId,
-    pub pending_request: PendingRequest,
+    pub(super) pending_request: PendingRequest,
     /// Until when it needs no confirmation, unless it is overtaken.
     term_end: Instant,
     /// A moment after which its caller has been waiting.
@@ -65,10 +66,19 @@ pub(super) struct Order {
 }
 
 impl Order {
-    pub fn new(asker: NodeId, pending_request: PendingRequest, reading: Reading) -> Self {
+    pub(super) fn new(asker: NodeId, pending_request: PendingRequest, reading: Reading) -> Self {
         let seen_waiting = reading.moment();
         let term_end = seen_waiting.map_or(Instant::ZERO, |moment| moment + TERM);
         Self { asker, pending_request, term_end, seen_waiting }
+    }
+
+    pub fn forwarded(call: CallId) -> Self {
+        Self::new(call.asker, PendingRequest::Forwarded(call.serial), Reading::default())
+    }
+
+    /// The same, for an owner that has held all its locks since it found it [wanted](Fs::is_wanted).
+    pub fn confirmed(self) -> Self {
+        Self { term_end: now() + TERM, ..self }
     }
 
     pub fn is_in_term(self) -> bool {

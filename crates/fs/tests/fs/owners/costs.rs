@@ -225,6 +225,27 @@ fn renames_of_all_nodes_onto_one_name_do_not_queue_for_each_others_files() {
 }
 
 #[test]
+fn renames_onto_one_name_are_confirmed_side_by_side() {
+    on_volume_with_slots(1, 16, 512 * MIB, async |rig| {
+        let (nodes, dir) = crowd(rig).await;
+        let publish = |part: usize| {
+            nodes[part].run(async move |fs| {
+                let part = part.to_string();
+                for _ in 0..20 {
+                    put(fs, dir, &part, b"frame").await.unwrap();
+                    fs.find_target(dir, b"latest").await;
+                    fs.rename(dir, part.as_bytes(), dir, b"latest", Rename::Replace).await.unwrap();
+                }
+            })
+        };
+        let began = sim::elapsed();
+        join_all((1..16).map(publish)).await;
+        let (each, round_trip) = ((sim::elapsed() - began) / (15 * 20), Duration::from_millis(2));
+        assert!(each < round_trip * 2 / 3, "{each:?}");
+    });
+}
+
+#[test]
 fn an_idle_owner_lets_readers_have_a_copy_each() {
     on_volume(256 * MIB, async |rig| {
         let (owner, reader, dir) = owned_directory(rig).await;
