@@ -193,9 +193,13 @@ impl Fs {
         mut names: impl Iterator<Item = &'a [u8]>,
     ) -> bool {
         let is_unread = |name| Some(self.directories.shown.last(dir.id, name)) <= order.seen_waiting;
-        // The kernel answers a `stat` from what it has cached, without our knowing.
-        let is_cached = dir.is_cached_above.get() && self.kernel_cache().is_some();
-        !self.locks.is_sticky(Lock::File(dir.id).key()) || is_cached || !names.all(is_unread)
+        self.may_be_read_unseen(dir) || !names.all(is_unread)
+    }
+
+    /// Whether `dir` may be read without our knowing. The kernel answers a `stat` from what it has cached.
+    pub(super) fn may_be_read_unseen(&self, dir: &Exclusive) -> bool {
+        !self.locks.is_sticky(Lock::File(dir.id).key())
+            || dir.is_cached_above.get() && self.kernel_cache().is_some()
     }
 
     /// An `order` in `dir` that has been overtaken, if its caller is seen waiting once more. The owner holds no lock.

@@ -147,7 +147,7 @@ impl Fs {
             // One that is to be renewed tells nobody anything, and so waits for no commit.
             let locked = provisional.load_unread(dir, guard).await?;
             let order = match self.is_overtaken(order, &locked, steps.iter().map(|step| &*step.name)) {
-                true if may_renew && !locked.is_cached_above.get() => return Ok(None),
+                true if may_renew && !self.may_be_read_unseen(&locked) => return Ok(None),
                 true => order.without_term(),
                 false => order,
             };
