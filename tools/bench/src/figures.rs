@@ -63,16 +63,17 @@ impl Report {
             figures.extend(self.conditions.sequential.then(|| time("job time lost", lost_ms)));
             return figures;
         }
+        let tasks = self.tasks.iter().map(|(name, task)| time(name, task.longest_ms));
         let mut figures = match self.workload.parse() {
             Ok(Kind::Tiles) => {
                 let reads = [rate("reads/s", each_second(Call::Read)), p99(Call::Read)];
-                let changes = self.tasks.iter().map(|(name, task)| time(name, task.longest_ms));
-                return reads.into_iter().chain(changes).collect();
+                return reads.into_iter().chain(tasks).collect();
             }
             _ if self.target_rate.is_some() => {
                 vec![time("p99", self.operations.p99_ms), time("mutation p99", self.mutations.p99_ms)]
             }
-            Ok(Kind::Cold) => return self.tasks.iter().map(|(name, t)| time(name, t.longest_ms)).collect(),
+            Ok(Kind::Cold) => return tasks.collect(),
+            Ok(Kind::Start) => tasks.collect(),
             Ok(Kind::Stream) => return data.into(),
             Ok(Kind::Node) => {
                 let small = [Call::FailedLookup, Call::CloseWritten].into_iter();

@@ -37,6 +37,7 @@ use crate::workload::population::{Population, Shape};
 use crate::workload::private::Private;
 use crate::workload::relay::Relay;
 use crate::workload::renames::Renames;
+use crate::workload::start::Start;
 use crate::workload::stream::Stream;
 use crate::workload::tiles::Tiles;
 use crate::workload::{Kind, Layout, Workload};
@@ -97,6 +98,7 @@ pub fn run(config: &Config, progress: &mut dyn FnMut(Progress)) -> Result<Record
         Kind::Mdtest => drive(config, layout, Relay::new(layout, Mdtest), progress),
         Kind::Renames => drive(config, layout, Renames::new(layout), progress),
         Kind::Cold => drive(config, layout, Cold::new(layout), progress),
+        Kind::Start => drive(config, layout, Start::new(layout), progress),
         Kind::Node => drive(config, layout, OneNode::new(layout), progress),
         Kind::Tiles => drive(config, layout, Tiles::new(layout), progress),
         Kind::Many => drive(config, layout, Population::new(layout, Shape::Many), progress),
@@ -235,6 +237,9 @@ impl<W: Workload> Run<'_, W> {
     /// Runs the load through the warm-up and the measured time, and waits for its last steps.
     fn measure(&mut self) -> Result<Record> {
         let (config, site) = (self.config, self.site.clone());
+        // A load that has no warm-up could be over before its counters have been read.
+        let finite = is_finite(&*self.workload, self.layout);
+        let counters_at_rest = finite.then(|| Reading::start(&config.mounts).finish());
         let start = Instant::now() + config.warm_up;
         let (start_unix_s, end) = (unix_seconds() + config.warm_up.as_secs_f64(), start + config.duration);
         site.recorder.start_at(start);
@@ -254,8 +259,8 @@ impl<W: Workload> Run<'_, W> {
         };
 
         self.watch(start, || false)?;
-        let (cpu_before, finite) = (cores.others_cpu_time(), is_finite(&*self.workload, layout));
-        let counters_before = Reading::start(&config.mounts);
+        let cpu_before = cores.others_cpu_time();
+        let counters_when_warm = (!finite).then(|| Reading::start(&config.mounts));
         let over = || finite && crew.is_done();
         for second in 0..=config.duration.as_secs() {
             self.watch(start + Duration::from_secs(second), over)?;
@@ -273,7 +278,8 @@ impl<W: Workload> Run<'_, W> {
         let stuck = || site.nodes.iter().map(|node| node.steps_running() as u64).sum::<u64>();
         let settled = || crew.is_done() || (end.elapsed() > PROGRESS_INTERVAL && stuck() == 0);
         self.watch(end + HUNG, settled)?;
-        let counters = Reading::start(&config.mounts).finish().zip(counters_before.finish());
+        let counters_before = counters_at_rest.or(counters_when_warm.map(Reading::finish)).flatten();
+        let counters = Reading::start(&config.mounts).finish().zip(counters_before);
         site.recorder.count(|counts| {
             counts.hung_calls += stuck();
             counts.steps_behind += crew.steps_behind();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 
 /// The cases of `--all`.
-const ALL: [&str; 14] = [
+const ALL: [&str; 15] = [
     "farm",
     "farm --warm",
     "farm --warm --rate 40000",
@@ -21,6 +21,7 @@ const ALL: [&str; 14] = [
     "node",
     "tiles",
     "cold",
+    "start",
 ];
 
 /// What is done to the victims. Each is mounted again afterwards.

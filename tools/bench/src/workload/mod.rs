@@ -14,6 +14,7 @@ pub(crate) mod population;
 pub(crate) mod private;
 pub(crate) mod relay;
 pub(crate) mod renames;
+pub(crate) mod start;
 pub(crate) mod stream;
 pub(crate) mod tiles;
 
@@ -49,6 +50,8 @@ pub enum Kind {
     Renames,
     /// One user's tasks on files that other nodes made.
     Cold,
+    /// All nodes at once start a program and a scene that have just been published.
+    Start,
     /// Many threads on one mount look up, publish and stream.
     Node,
     /// Small pieces of large textures are read, while a few are replaced or overwritten.
@@ -71,6 +74,7 @@ impl Kind {
         Kind::Mdtest,
         Kind::Renames,
         Kind::Cold,
+        Kind::Start,
         Kind::Node,
         Kind::Tiles,
         Kind::Many,
