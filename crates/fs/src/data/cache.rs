@@ -13,7 +13,7 @@ use bytes::Bytes;
 use super::read_ahead::{RUN_BYTES_MAX, Sizes, Stream};
 use super::{BLOCK, blocks_of};
 use crate::inode::tree::Tree;
-use crate::inode::{Contents, Shared};
+use crate::inode::{Contents, Inode, Shared};
 use crate::{Fs, Handle, Result};
 
 /// A larger file takes longer to use than to wait for, so a walk does not prefetch it.
@@ -61,16 +61,23 @@ impl Fs {
     /// until the present lease ends, the lock is recalled or anybody here locks the file to change it. Another call renews it,
     /// unless the bytes have been dropped meanwhile. It knows nothing of stores to a mapping.
     pub fn cached_reader(&self, handle: &Handle) -> Option<CachedReader> {
-        let locked = self.shared_at_once(handle.file()).filter(is_cacheable)?;
+        let locked = self.shared_at_once(handle.file()).filter(|it| is_cacheable(it))?;
         let contents = Arc::clone(locked.contents.borrow().as_ref()?);
         contents.lock().open = Some((locked.size(), self.valid_until(&locked)));
         Some(CachedReader { contents, stream: handle.stream.clone(), sizes: self.fetch_sizes() })
     }
 
+    /// Whether the file is small enough to be prefetched, and none of it is cached.
+    pub(crate) fn lacks_contents(&self, inode: &Inode) -> bool {
+        inode.contents.borrow().is_none()
+            && is_cacheable(inode)
+            && (1..=PREFETCHED_BYTES_MAX.min(self.room_for_bytes() / 4)).contains(&inode.fields().size.get())
+    }
+
     /// Reads the whole of a small file into the cache, for a walk that reads what it finds.
     pub(crate) async fn prefetch_contents(&self, locked: &Shared) -> Result<()> {
         let size = locked.fields().size.get();
-        if is_cacheable(locked) && size <= PREFETCHED_BYTES_MAX.min(self.room_for_bytes() / 4) {
+        if self.lacks_contents(locked) {
             let contents = self.contents_of(locked);
             self.start_reads(locked, &contents, 0..size, false).await?;
             contents.arrived(&(0..size)).await;
@@ -164,7 +171,7 @@ impl Fs {
 }
 
 /// Whether the file's bytes are just what its blocks hold. A commit that ends this drops what is cached.
-fn is_cacheable(locked: &Shared) -> bool {
-    let fields = locked.fields();
+fn is_cacheable(inode: &Inode) -> bool {
+    let fields = inode.fields();
     fields.kind() == FileKind::Regular && !fields.has(Flag::Inline) && fields.unfinished_hole().is_none()
 }

@@ -92,7 +92,7 @@ impl Fs {
             return Ok(Vec::new());
         }
         if offset == 0 {
-            self.directories.walks.read(locked.id);
+            self.note_reading(locked);
         }
         let is_buffered = |block| locked.buffer.borrow().as_ref().is_some_and(|buffer| buffer.has(block));
         let stored = bytes.start..bytes.end.min(locked.fields().size.get());

@@ -46,7 +46,7 @@ impl Fs {
                 return Ok(Instant::ZERO);
             };
             if reached == 0 {
-                self.note_listing(&locked);
+                self.note_listing(dir);
             }
             list_locked(self, &locked, reached, take).await?;
             Ok(if reached == from { self.valid_until(&locked) } else { Instant::ZERO })

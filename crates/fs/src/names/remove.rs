@@ -32,7 +32,7 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<FileId> {
         check_name(name)?;
-        self.note_removal(dir, name, is_directory);
+        self.note_removal(dir, name);
         self.with_space(async |space| {
             let mut tries = 0;
             while let Some(owner) = self.owner_of(dir, tries).await? {

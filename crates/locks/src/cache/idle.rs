@@ -34,6 +34,15 @@ impl Lock<'_> {
         self.look_again_in(self.books.idling.round + IDLE_ROUNDS);
     }
 
+    /// Whether the lock of a born key is likely to be needed again soon, though no guard is out: it is pinned, or was
+    /// fetched and has just been written under. What a creator has written and closed is mostly meant for others.
+    pub(super) fn is_between_uses(&self) -> bool {
+        let entry = &*self.entry;
+        let is_fetched = entry.level == Level::Exclusive && !entry.is_held_by_birth;
+        self.key.born.is_some()
+            && (entry.pins > 0 || is_fetched && entry.written_in + 1 >= self.books.idling.round)
+    }
+
     fn look_again_in(&mut self, round: u32) {
         self.entry.due_in = round;
         self.books.idling.due.entry(round).or_default().push(self.key);

@@ -129,6 +129,7 @@ impl Lock<'_> {
         } else if self.entry.is_drained_to(recall.keep)
             && self.entry.waiters().next().is_none()
             && !self.entry.sticky
+            && !self.is_between_uses()
         {
             self.give(Recall { urge: Urge::Always, ..recall }, Some(epoch));
         } else {

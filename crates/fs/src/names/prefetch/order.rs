@@ -1,0 +1,55 @@
+//! The orders in which programs go through a directory, and which of them explains what one has done so far.
+
+use std::cmp::Ordering;
+
+use allmend_format::FileId;
+
+/// An entry of a directory, with all that it may be sorted by.
+#[derive(Clone)]
+pub struct Entry {
+    pub position: u64,
+    pub name: Box<[u8]>,
+    pub file: FileId,
+}
+
+#[derive(Clone, Copy, Default)]
+pub enum Order {
+    /// `du`, `find`, `rm -r`.
+    #[default]
+    Listed,
+    /// `rsync`, a shell's `*`, the frames of a shot.
+    Name,
+    /// `cp -r`, and `rm -r` in a large directory.
+    Inode,
+    /// Whoever goes by the list that the files were written from.
+    Birth,
+}
+
+impl Order {
+    /// The order, by preference this one, in which `path` passes none of the `others`. A path of `convincing` entries
+    /// may have begun anywhere. A shorter one would do that by chance too often, and must have begun at the start.
+    pub fn explaining(self, path: &[Entry], others: &[Entry], convincing: usize) -> Option<Self> {
+        let (first, last) = (path.first().filter(|_| path.len() >= convincing), path.last()?);
+        [self, Self::Listed, Self::Name, Self::Inode, Self::Birth].into_iter().find(|order| {
+            let precedes = |a: &Entry, b: &Entry| order.compare(a, b).is_lt();
+            let is_passed = |it: &Entry| precedes(it, last) && first.is_none_or(|first| precedes(first, it));
+            path.is_sorted_by(precedes) && !others.iter().any(is_passed)
+        })
+    }
+
+    /// The files of the `entries` that come `after` one, or of all, in this order.
+    pub fn onwards(self, after: Option<&Entry>, mut entries: Vec<Entry>) -> Vec<FileId> {
+        entries.retain(|entry| after.is_none_or(|after| self.compare(after, entry).is_lt()));
+        entries.sort_unstable_by(|a, b| self.compare(a, b));
+        entries.into_iter().map(|entry| entry.file).collect()
+    }
+
+    fn compare(self, a: &Entry, b: &Entry) -> Ordering {
+        match self {
+            Self::Listed => a.position.cmp(&b.position),
+            Self::Name => a.name.cmp(&b.name),
+            Self::Inode => a.file.block().cmp(&b.file.block()),
+            Self::Birth => (a.file.creator(), a.file.serial()).cmp(&(b.file.creator(), b.file.serial())),
+        }
+    }
+}
