@@ -109,3 +109,19 @@ fn a_copy_through_a_synchronous_descriptor_survives_its_node() {
     farm.mount(0);
     farm.finish();
 }
+
+#[test]
+fn a_copy_into_a_new_file_leaves_its_size_to_the_reply() {
+    let farm = Farm::new(1);
+    fs::write(farm.path(0, "source"), pattern(5000)).unwrap();
+    let source = File::open(farm.path(0, "source")).unwrap();
+    let target = File::create(farm.path(0, "copy")).unwrap();
+    let before = farm.node(0).counter("/fuse/sizes_raised");
+    assert_eq!(copy(&source, 0, &target, 0, 5000), 5000);
+    // The kernel answers this without asking.
+    assert_eq!(rustix::io::ioctl_fionread(&target), Ok(5000));
+    let release = fs::read_to_string("/proc/sys/kernel/osrelease").unwrap();
+    assert!(farm.node(0).counter("/fuse/sizes_raised") == before || release.starts_with("5."));
+    drop((source, target));
+    farm.finish();
+}

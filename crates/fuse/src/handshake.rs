@@ -50,6 +50,8 @@ pub struct Features {
     pub maps_direct_files: bool,
     /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
     pub drops_after_write_back: bool,
+    /// Whether the reply to a copy raises the size as that to a write does. It does from Linux 5.16.
+    pub copies_raise_size: bool,
     /// Whether `io_uring` may continue a short read at the offset where that began. See `calls/rereads.rs`.
     pub rereads_from_start: bool,
     /// After how many pages of its buffer a write is cut, if that can happen to one of up to 1 MiB (`fuse_get_user_pages`).
@@ -70,6 +72,7 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
         expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
         drops_after_write_back: minor >= 44,
+        copies_raise_size: minor >= 36 && !oldest_kernel,
         rereads_from_start: (40..46).contains(&minor),
         cuts_writes_at_pages: (pages < enough).then_some(pages),
     })

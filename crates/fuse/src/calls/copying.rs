@@ -57,13 +57,17 @@ impl Adapter {
             return outcome.and(Err(DECLINED));
         }
         let bytes = copy.to_offset..copy.to_offset + copied;
-        // Linux 5.14 leaves the size as it was.
-        self.cache.raise_sizes(file, bytes.end, |_| true).await;
+        // A notification takes longer than all the rest of a small copy.
+        let needs_telling = |it: &Inode| it.id != inode.id || !self.cache.features.copies_raise_size;
+        self.cache.raise_sizes(file, bytes.end, needs_telling).await;
         failpoint("fuse.copy.before_reply").await;
-        self.cache.written_by(inode, bytes, thread).await;
+        self.cache.make_way_for_size(inode, bytes.end).await;
         if file.is_mapped() {
+            self.cache.raise_sizes(file, bytes.end, |_| true).await;
+            self.cache.written_by(inode, bytes, thread).await;
             return Err(DECLINED);
         }
+        self.cache.note_written(inode, bytes, thread);
         // To lose a clean page spoils nothing, so the hole is empty. But whoever would map the file waits for it.
         self.cache.punched_by(inode, 0..0, thread);
         Ok(Reply::small(SizeOut { size: copied as u32, ..Default::default() }))

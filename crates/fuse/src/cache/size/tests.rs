@@ -139,6 +139,7 @@ fn play_on_kernel(drops_after_write_back: bool, scene: impl AsyncFnOnce(&Slow, &
             expires_dentries: true,
             maps_direct_files: true,
             drops_after_write_back,
+            copies_raise_size: false,
             rereads_from_start: false,
             cuts_writes_at_pages: None,
         };
