@@ -40,6 +40,10 @@ pub(crate) struct Births {
     /// For each space, the serial after the newest.
     next: BTreeMap<u8, u32>,
     published: Option<Watermarks>,
+    /// For each space, the serial after the newest that has been evicted without ever having left the node.
+    evicted: BTreeMap<u8, u32>,
+    /// The keepers that are to be told of that (see `let_go`).
+    pub recalled_in_vain: BTreeSet<NodeId>,
 }
 
 fn by_age(key: Key) -> (u8, u32, u64) {
@@ -68,6 +72,22 @@ impl Births {
     /// Notes that `key` is no longer held exclusively by birth.
     pub(crate) fn settle(&mut self, key: Key) {
         self.held.remove(&by_age(key));
+    }
+
+    pub(crate) fn note_eviction(&mut self, key: Key) {
+        let evicted = self.evicted.entry(key.space).or_default();
+        *evicted = key.serial.saturating_add(1).max(*evicted);
+    }
+
+    /// The keepers that have recalled this node in vain, and its watermarks as far as its evictions have come.
+    pub(crate) fn take_let_go(&mut self) -> Option<(BTreeSet<NodeId>, Watermarks)> {
+        let keepers = std::mem::take(&mut self.recalled_in_vain);
+        let mut marks =
+            self.published.as_ref().filter(|_| !keepers.is_empty() && !self.evicted.is_empty())?.clone();
+        for (space, serial) in &mut marks.serials {
+            *serial = self.evicted.get(space).map_or(0, |evicted| *evicted.min(serial));
+        }
+        Some((keepers, marks))
     }
 
     /// The watermarks as they stand, if they have changed since they were last taken.

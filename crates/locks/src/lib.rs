@@ -16,6 +16,7 @@ pub mod fuzz;
 mod guard;
 mod keeper;
 mod key;
+mod let_go;
 mod lingering;
 mod locks;
 mod message;

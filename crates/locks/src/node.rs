@@ -19,7 +19,7 @@ use crate::placement::{Keepers, Partition, Placement};
 use crate::post::Post;
 use crate::roll_call::{self, RollCall};
 use crate::state::State;
-use crate::{Config, Holder, Wait, takeover, upkeep};
+use crate::{Config, Holder, Wait, let_go, takeover, upkeep};
 
 const MESSAGES: Channel = Channel(8);
 const CALLS: Channel = Channel(9);
@@ -111,6 +111,10 @@ impl Node {
             let Some(node) = weak.upgrade() else { return };
             node.with_newest_view(|state| state.receive(from, &batch));
             node.progress.notify_waiters();
+        });
+        let weak = Rc::downgrade(&node);
+        node.cluster.on_message(let_go::LET_GO, move |from, news| {
+            weak.upgrade().inspect(|node| let_go::hear(node, from, &news));
         });
         let weak = Rc::downgrade(&node);
         node.cluster.serve(CALLS, move |from, call| {
@@ -259,6 +263,7 @@ impl Node {
                 let takeovers: Vec<_> = std::iter::from_fn(|| state.keeper.begin_takeover()).collect();
                 (state.post.take_urgent(), state.post.take_probes(), state.cache.take_jobs(), takeovers)
             });
+            let_go::tell(&self);
             batches.into_iter().for_each(|(to, batch)| self.cluster.send(to, MESSAGES, batch));
             probes.into_iter().for_each(|node| self.cluster.suspect(node));
             for creator in self.with(|state| state.post.take_watermarks_to_fetch()) {

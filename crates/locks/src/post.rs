@@ -40,6 +40,8 @@ pub(crate) struct Post {
     /// The partitions to which a request has gone while somebody was known to be slow.
     pub to_check: Vec<Partition>,
     pub last_writers: LastWriters,
+    /// What creators have lately said that they have let go of.
+    pub let_go: FxHashMap<NodeId, Watermarks>,
     pub stats: Stats,
     /// What is waiting to go to each peer.
     batches: FxHashMap<NodeId, Batch>,
@@ -64,6 +66,7 @@ impl Post {
             is_rerouted,
             to_check,
             last_writers,
+            let_go: FxHashMap::default(),
             stats,
             batches,
             urgent,

@@ -28,6 +28,8 @@ pub(super) struct Entry {
     pub known_to_keepers: bool,
     /// Set while the node holds it exclusively as its creator, under no grant.
     pub is_held_by_birth: bool,
+    /// Whether its grant answered a request that would have waited, and not a mere try.
+    pub was_needed: bool,
     /// Set from when it is lost with the lease until it has been downconverted.
     pub is_void: bool,
     /// The round in which it last had an exclusive guard, and that in which it may be found idle.

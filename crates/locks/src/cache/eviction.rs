@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use super::Cache;
 use crate::key::{Key, Level};
-use crate::message::{Recall, Urge};
+use crate::message::{Recall, Ticket, Urge};
 use crate::post::Post;
 
 /// The most that are evicted together, so that their downconverts share disk writes.
@@ -66,6 +66,9 @@ impl Cache {
         let idle =
             evicting && !std::mem::take(&mut entry.used) && !entry.has_guards() && entry.traffic.is_none();
         if idle {
+            if entry.ticket == Ticket::BIRTH {
+                self.books.births.note_eviction(key);
+            }
             self.evict(post, key);
         } else {
             self.books.line.places.push_back((key, place));

@@ -38,7 +38,7 @@ impl Lock<'_> {
     /// fetched and has just been written under. What a creator has written and closed is mostly meant for others.
     pub(super) fn is_between_uses(&self) -> bool {
         let entry = &*self.entry;
-        let is_fetched = entry.level == Level::Exclusive && !entry.is_held_by_birth;
+        let is_fetched = entry.level == Level::Exclusive && entry.was_needed;
         self.key.born.is_some()
             && (entry.pins > 0 || is_fetched && entry.written_in + 1 >= self.books.idling.round)
     }

@@ -118,6 +118,9 @@ impl Lock<'_> {
         if ticket == Ticket::BIRTH && recall.keep == Level::Shared && self.entry.is_shared_since_birth() {
             return self.books.first_recalls.push((self.key, epoch));
         }
+        if (ticket, recall.keep, self.entry.level) == (Ticket::BIRTH, Level::Shared, Level::Nothing) {
+            self.books.births.recalled_in_vain.extend(self.post.first_keeper(self.partition));
+        }
         if ticket != self.entry.ticket || self.entry.level <= recall.keep {
             self.release(Pace::Urgent, None);
         }
@@ -233,6 +236,7 @@ impl Lock<'_> {
         self.post.stats.values += u64::from(grant.value.is_some());
         self.set_level(grant.mode.into());
         (self.entry.ticket, self.entry.epoch) = (request.ticket, epoch);
+        self.entry.was_needed = request.urge != Urge::IfIdle;
         self.entry.pinned_elsewhere = grant.pinned_elsewhere;
         if !grant.void_readers.is_empty() {
             self.books.voids.readers.insert(self.key, grant.void_readers);

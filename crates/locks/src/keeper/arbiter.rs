@@ -182,8 +182,12 @@ impl Lock<'_> {
             && let Some(creator) = self.key.born.filter(|creator| *creator != node)
             && self.post.placement.is_member(creator)
         {
-            self.replica.apply(self.post, self.key, Change::Set(creator, Ticket::BIRTH, Level::Exclusive));
-            if !self.post.placement.is_responsive(creator) {
+            let has_let_go = self.post.let_go.get(&creator).is_some_and(|marks| marks.cover(self.key));
+            let level = if has_let_go { Level::Shared } else { Level::Exclusive };
+            self.replica.apply(self.post, self.key, Change::Set(creator, Ticket::BIRTH, level));
+            if has_let_go {
+                reached("a creator that had let go was listed unasked");
+            } else if !self.post.placement.is_responsive(creator) {
                 // No recall may follow, and a creator that was never asked would never correct this.
                 let news = ToHolder::Audit(Ticket::BIRTH, Level::Exclusive);
                 self.replica.tell(self.post, creator, self.key, news);
@@ -237,6 +241,19 @@ impl Lock<'_> {
             self.values.insert(self.key, &value);
         }
         self.replica.apply(self.post, self.key, Change::Set(node, holding.ticket, level));
+        if level == Level::Nothing {
+            self.unlist_lone_creator();
+        }
+    }
+
+    /// Drops an entry that says less than none would. A creator that was listed unasked sends no release.
+    fn unlist_lone_creator(&mut self) {
+        if let [Holding { node, ticket: Ticket::BIRTH, level: Level::Shared, .. }] = *self.holdings()
+            && self.key.born == Some(node)
+            && self.queue.waiters.is_empty()
+        {
+            self.replica.apply(self.post, self.key, Change::Set(node, Ticket::BIRTH, Level::Nothing));
+        }
     }
 
     /// Forgets that these holders were recalled, so that they are recalled again if there is still need.

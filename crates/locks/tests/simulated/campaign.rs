@@ -23,13 +23,14 @@ use crate::farm::{Farm, Node, Use, key, messages, ms, until};
 const DIRECTORY: Key = Key { space: 0, id: 0, serial: 0, born: None };
 
 /// A campaign of the usual size takes each of these paths.
-const PATHS: [&str; 18] = [
+const PATHS: [&str; 19] = [
     "a partition took a detour",
     "a slow keeper was merely busy",
     "a lock became void before its caller had it",
     "a new key that stayed in use was registered",
     "a void node came back",
     "a watermark freed a silent creator's key",
+    "a creator that had let go was listed unasked",
     "a caller dropped its locks rather than wait on a silent node",
     "a first keeper had missed a view that replaced it",
     "a grant was repeated",

@@ -65,6 +65,43 @@ fn a_writer_asked_back_by_a_reader_keeps_reading_and_sends_its_value_along() {
 }
 
 #[test]
+fn readers_recall_a_creator_only_for_what_it_may_still_have_and_writers_for_everything() {
+    story(3, async |farm, nodes| {
+        farm.cached_max.set(64);
+        let creator = farm.mount(Farm::host(3)).await.unwrap();
+        let all = [nodes, std::slice::from_ref(&creator)].concat();
+        farm.settle(&all).await;
+        let file = |serial| born(&creator, serial);
+        for key in (0..400).map(file) {
+            creator.run(async move |node| drop(node.enter(node.locks.create(key)))).await;
+            if key == file(300) {
+                nodes[0].touch(key, Shared).await;
+                nodes[0].locks.forget(key);
+            } else if key > file(300) {
+                creator.touch(file(300), Shared).await;
+            }
+        }
+        calm().await;
+        let before = sent(&all, "recall");
+        for serial in 0..=300 {
+            nodes[1].touch(file(serial), Shared).await;
+        }
+        assert!(sent(&all, "recall") - before <= all.len() as u64);
+        nodes[1].touch(file(399), Shared).await;
+        assert_eq!((nodes[1].locks.stats().values > 0, creator.locks.holds(file(399))), (true, Some(Shared)));
+
+        assert_eq!(creator.locks.holds(file(300)), Some(Shared));
+        nodes[1].touch(file(300), Exclusive).await;
+        assert_eq!(creator.locks.holds(file(300)), None);
+
+        (0..400).for_each(|serial| nodes[1].locks.forget(file(serial)));
+        (301..400).for_each(|serial| creator.locks.forget(file(serial)));
+        calm().await;
+        assert_eq!(all.iter().map(|node| node.locks.stats().kept).sum::<usize>(), 0);
+    });
+}
+
+#[test]
 fn an_upgrade_without_a_rival_downconverts_nothing() {
     story(3, async |_, nodes| {
         join_all(nodes.iter().map(|node| node.touch(key(1), Shared))).await;
