@@ -49,6 +49,9 @@ pub const READ: Channel = Channel(90);
 /// For a file's mapper: which extended attributes has it?
 pub const XATTR_NAMES: Channel = Channel(91);
 
+/// Which files have you made in this directory, right after this one?
+pub const SERIES: Channel = Channel(180);
+
 /// What do you use of these quotas, and how much more may you take?
 pub const QUOTA_POLL: Channel = Channel(145);
 

@@ -42,12 +42,11 @@ impl Fs {
         mut take: impl FnMut(Listed<'_>) -> bool,
     ) -> Result<Instant> {
         self.provisionally(async |provisional| {
-            let Some((locked, reached)) = self.list_owned(provisional, dir, from, &mut take).await? else {
-                return Ok(Instant::ZERO);
-            };
-            if reached == 0 {
+            let rest = self.list_owned(provisional, dir, from, &mut take).await?;
+            if from == 0 {
                 self.note_listing(dir);
             }
+            let Some((locked, reached)) = rest else { return Ok(Instant::ZERO) };
             list_locked(self, &locked, reached, take).await?;
             Ok(if reached == from { self.valid_until(&locked) } else { Instant::ZERO })
         })

@@ -229,6 +229,7 @@ impl Fs {
         };
         let attempt = async |space: &Reservation| self.provisionally(async |it| make(it, space).await).await;
         let (entry, child) = self.with_space(attempt).await?;
+        self.note_made(dir, name, &child);
         Ok(answer(Entry { attr: Some(self.attr(&child)), ..entry }, &child))
     }
 

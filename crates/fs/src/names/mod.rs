@@ -48,7 +48,8 @@ pub(crate) struct Directories {
     pub shown: shown::Shown,
     moves: moves::Moves,
     journals: passing::Journals,
-    pub walks: prefetch::Walks,
+    walks: prefetch::Walks,
+    series: prefetch::Series,
 }
 
 impl Namespace for Fs {

@@ -12,6 +12,9 @@ const FILES_EACH: usize = 50;
 const FILES: u64 = (DIRECTORIES * FILES_EACH) as u64;
 const FILE_BYTES: u64 = 6000;
 
+/// The maker of a tree goes on owning the root for a while.
+const UNTIL_UNOWNED: Duration = Duration::from_secs(1);
+
 fn data(name: &str) -> Vec<u8> {
     noise(name.parse().unwrap(), FILE_BYTES)
 }
@@ -188,4 +191,198 @@ fn prefetched_contents_never_hide_a_write() {
             assert!(reader.run(async move |fs| contents(fs, file).await).await == new());
         });
     }
+}
+
+/// How many locks this node has asked for, shared and exclusive.
+fn requests(fs: &Fs) -> [u64; 2] {
+    let requests = fs.stats().locks.requests;
+    [0, 1].map(|mode| requests.values().map(|of_space| of_space[mode]).sum())
+}
+
+/// Whether `call` has to wait, after a pause such as a kernel leaves between two.
+async fn waits_for(call: impl Future) -> u64 {
+    sleep(Duration::from_micros(200)).await;
+    let start = allmend_env::now();
+    call.await;
+    (start.elapsed() > Duration::from_micros(50)).into()
+}
+
+#[test]
+fn a_job_that_lists_nothing_and_reads_in_an_order_of_its_own_seldom_waits() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, reader) = (rig.mount().await, rig.mount().await);
+        maker.run(make_tree).await;
+        sleep(UNTIL_UNOWNED).await;
+        let start = reader.run(async |fs| {
+            let (before, mut waits) = (fs.stats().cluster.messages_sent, 0);
+            for number in (0..DIRECTORIES).map(|n| n * 7 % DIRECTORIES) {
+                for name in (0..FILES_EACH).map(|n| (number * FILES_EACH + n * 13 % FILES_EACH).to_string()) {
+                    let read = async {
+                        let dir = find(fs, fs.root(), &number.to_string()).await.unwrap();
+                        assert_eq!(contents(fs, find(fs, dir, &name).await.unwrap()).await, data(&name));
+                    };
+                    waits += waits_for(read).await;
+                }
+            }
+            let messages = fs.stats().cluster.messages_sent - before;
+            assert!(waits < FILES / 40 && messages < FILES / 10, "{waits} waits, {messages} messages");
+        });
+        start.await;
+    });
+}
+
+#[test]
+fn copying_a_tree_whose_locks_are_here_finds_its_contents_prefetched() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, reader) = (rig.mount().await, rig.mount().await);
+        maker.run(make_tree).await;
+        let copy = reader.run(async |fs| {
+            walk(fs, false, async |_, _, _| {}).await;
+            walk(fs, true, async |_, name, file| assert_eq!(contents(fs, file).await, data(name))).await
+        });
+        let waits = copy.await;
+        assert!(waits < FILES / 40, "{waits}");
+    });
+}
+
+#[test]
+fn a_remover_that_lists_each_directory_twice_as_rm_does_asks_for_each_lock_once() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, remover) = (rig.mount().await, rig.mount().await);
+        maker.run(make_tree).await;
+        let remove = remover.run(async |fs| {
+            for name in names(fs, fs.root(), false).await {
+                let dir = find(fs, fs.root(), &name).await.unwrap();
+                names(fs, dir, false).await;
+                for name in names(fs, dir, false).await {
+                    waits_for(find(fs, dir, &name)).await;
+                    fs.unlink(dir, name.as_bytes()).await.unwrap();
+                }
+                fs.rmdir(fs.root(), name.as_bytes()).await.unwrap();
+            }
+            assert!(fs.stats().locks.requests[&2][0] < 10, "{:?}", requests(fs));
+        });
+        remove.await;
+    });
+}
+
+#[test]
+fn removing_some_files_or_some_directories_takes_no_other_from_its_readers() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, remover) = (rig.mount().await, rig.mount().await);
+        maker.run(make_tree).await;
+        sleep(UNTIL_UNOWNED).await;
+        let remove = remover.run(async |fs| {
+            let mut expected = 0;
+            for (name, every) in [("10", 1), ("11", 1), ("30", 7)] {
+                let dir = find(fs, fs.root(), name).await.unwrap();
+                expected += 1;
+                for name in names(fs, dir, true).await.into_iter().step_by(every) {
+                    waits_for(find(fs, dir, &name)).await;
+                    fs.unlink(dir, name.as_bytes()).await.unwrap();
+                    expected += 1;
+                }
+            }
+            let of_inodes = [2, 3].map(|space| fs.stats().locks.requests[&space][1]);
+            assert_eq!(of_inodes[0] + of_inodes[1], expected);
+        });
+        remove.await;
+    });
+}
+
+#[test]
+fn prefetching_takes_no_lock_from_a_writer_that_has_its_file_open_or_keeps_coming_back() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, writer, reader) = (rig.mount().await, rig.mount().await, rig.mount().await);
+        maker.run(make_tree).await;
+        let append = async |fs: &Fs, name| {
+            let dir = find(fs, fs.root(), "0").await.unwrap();
+            let (handle, _) = fs.open(find(fs, dir, name).await.unwrap()).await.unwrap();
+            fs.write(&handle, WriteAt::End, b"line").await.unwrap();
+            fs.flush(&handle).await.unwrap();
+            handle
+        };
+        let writing = writer.run(async move |fs| {
+            let _log = append(fs, "10").await;
+            sleep(Duration::from_millis(1200)).await;
+            drop(append(fs, "20").await);
+            sleep(Duration::from_millis(300)).await;
+        });
+        sleep(Duration::from_millis(1250)).await;
+        let look = reader.run(async |fs| {
+            let dir = find(fs, fs.root(), "0").await.unwrap();
+            for name in ["7", "33"] {
+                find(fs, dir, name).await.unwrap();
+            }
+            sleep(Duration::from_millis(50)).await;
+            assert_eq!(waits_for(find(fs, dir, "21")).await, 0);
+        });
+        look.await;
+        assert_eq!(writer.fs().stats().locks.messages["busy"], 2);
+        writing.await;
+    });
+}
+
+#[test]
+fn no_call_waits_for_a_dead_node_whose_file_was_only_to_be_prefetched() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, writer, reader) = (rig.mount().await, rig.mount().await, rig.mount().await);
+        maker.run(make_tree).await;
+        let dir = reader.run(async |fs| find(fs, fs.root(), "0").await.unwrap()).await;
+        let write = writer.run(async move |fs| {
+            let (handle, _) = fs.open(find(fs, dir, "49").await.unwrap()).await.unwrap();
+            fs.write(&handle, WriteAt::End, b"line").await.unwrap();
+            fs.flush(&handle).await.unwrap();
+            fs.cluster().me()
+        });
+        let dead = write.await;
+        rig.kill(&writer);
+        let read = reader.run(async move |fs| {
+            for name in (0..49).map(|n| n.to_string()) {
+                assert_eq!(contents(fs, find(fs, dir, &name).await.unwrap()).await, data(&name));
+            }
+            assert!(requests(fs)[0] > 50 && fs.cluster().view().standing(dead).is_some());
+            sleep(Duration::from_secs(5)).await;
+        });
+        read.await;
+    });
+}
+
+#[test]
+fn what_one_node_has_made_in_a_row_in_an_owned_directory_is_fetched_together_without_the_owner() {
+    on_volume(512 * MIB, async |rig| {
+        let reader = rig.mount().await;
+        let (owner, maker, dir) = crate::owners::owned_directory(rig).await;
+        let make = maker.run(async move |fs| {
+            for name in (0..100).map(|n| n.to_string()) {
+                put(fs, dir, &name, &data(&name)).await.unwrap();
+            }
+            sleep(Duration::from_millis(200)).await;
+            put(fs, dir, "later", b"").await.unwrap();
+            fs.unlink(dir, b"50").await.unwrap();
+        });
+        make.await;
+        let questions =
+            || serde_json::json!(owner.fs().stats())["fs"]["questions_answered"].as_u64().unwrap();
+        let before = questions();
+        let read = reader.run(async move |fs| {
+            let mut waits = 0;
+            for name in (0..100).map(|n| n.to_string()) {
+                let read = async {
+                    match find(fs, dir, &name).await {
+                        Some(file) => assert!(name != "50" && contents(fs, file).await == data(&name)),
+                        None => assert_eq!(name, "50"),
+                    }
+                };
+                waits += waits_for(read).await;
+            }
+            assert!(
+                waits < 10 && fs.stats().locks.requests[&2] == [99, 0],
+                "{waits} waits, {:?}",
+                requests(fs)
+            );
+        });
+        read.await;
+        assert!((1..10).contains(&(questions() - before)));
+    });
 }

@@ -60,6 +60,13 @@ impl Listings {
         self.0.borrow_mut().remove(&dir);
     }
 
+    /// Shows `take` the names that `dir` had when it was last listed here, if they are still known.
+    pub fn recall(&self, dir: FileId, take: impl FnMut(Listed<'_>)) -> Option<()> {
+        let (_, names) = self.0.borrow().peek(&dir)?.borrow().names.clone()?;
+        unpack(&names).filter(|listed| DirEntry::is_name(listed.name)).for_each(take);
+        Some(())
+    }
+
     fn of(&self, dir: FileId) -> Rc<RefCell<DirCopy>> {
         let mut copies = self.0.borrow_mut();
         let copy = copies.get(&dir).cloned().unwrap_or_default();

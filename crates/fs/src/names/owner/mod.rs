@@ -58,6 +58,7 @@ impl crate::Fs {
         self.serve_question::<access::Describe>();
         self.serve_question::<prepared::IsNamed>();
         self.serve_question::<CallId>();
+        self.serve_series();
         self.serve_updates();
         self.serve_forwarded_calls();
         self.serve_pending_requests();

@@ -12,6 +12,7 @@ use rustc_hash::FxBuildHasher;
 use super::walk::{BATCH_MAX, Intent, Item, SharedWalk};
 use crate::inode::Shared;
 use crate::inode::tree::Tree;
+use crate::names::entries::Target;
 use crate::{Fs, Lock};
 
 /// The lock that each file is wanted with, and whether what it holds is wanted too. The soonest come first.
@@ -32,7 +33,8 @@ impl Fs {
         env::spawn(async move {
             let due = || walk.borrow().batch(files_max);
             while let (Some(items), Some(_turn)) = (due(), fs.background_turn()) {
-                fs.prefetch(fs.next_batch(&walk, items).await).await;
+                let refused = fs.prefetch(fs.next_batch(&walk, items).await).await;
+                walk.borrow_mut().steps_owed += refused;
                 env::yield_now().await;
             }
             walk.borrow_mut().is_being_served = false;
@@ -69,13 +71,20 @@ impl Fs {
         batch
     }
 
-    /// Asks for all locks of `batch` at once, and loads the files as the grants come in.
-    async fn prefetch(&self, batch: Batch) {
+    /// Asks for all locks of `batch` at once, and loads the files as the grants come in. Returns how many were refused.
+    async fn prefetch(&self, batch: Batch) -> usize {
         let lock = async |(&file, &(mode, _)): (&FileId, &(Mode, bool))| {
             Some((file, self.locks.try_lock(Lock::File(file).key(), mode).await.ok()??))
         };
         let read = async |locked: Shared| {
             env::reached("a file was prefetched for a walk");
+            for (dir, name) in locked.names.all() {
+                self.directories.hints.note(
+                    dir,
+                    &name,
+                    Some(Target { file: locked.id, kind: locked.kind() }),
+                );
+            }
             match (batch[&locked.id].1, locked.id.is_directory()) {
                 (true, true) => Tree::of(self, &locked).read_ahead(0).await,
                 (true, false) => self.prefetch_contents(&locked).await,
@@ -84,6 +93,9 @@ impl Fs {
         };
         let load = async |granted| drop(join_all(self.load_all(granted).await.into_iter().map(read)).await);
         let grants: FuturesUnordered<_> = batch.iter().map(lock).collect();
-        grants.filter_map(ready).ready_chunks(BATCH_MAX).for_each_concurrent(None, load).await;
+        let mut refused = batch.len();
+        let granted = grants.filter_map(ready).inspect(|_| refused -= 1);
+        granted.ready_chunks(BATCH_MAX).for_each_concurrent(None, load).await;
+        refused
     }
 }

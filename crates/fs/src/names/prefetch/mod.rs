@@ -5,11 +5,13 @@
 //! that is in use, holds none while it waits for another, waits for no dead node, and ignores every failure.
 //!
 //! The calls report here what they do. From that `visits` recognises a `walk` and gives it an agenda, `plan` finds
-//! the files that the agenda means, in the `order` that the program seems to follow, and `fetch` gets them.
+//! the files that the agenda means, in the `order` that the program seems to follow, and `fetch` gets them. A directory that
+//! another node owns is gone through by `series` instead. A `trail` needs no walk.
 
 mod fetch;
 mod order;
 mod plan;
+mod series;
 mod trail;
 mod visits;
 mod walk;
@@ -18,6 +20,7 @@ use allmend_format::FileId;
 use allmend_locks::Mode;
 use futures::FutureExt;
 
+pub(crate) use self::series::Series;
 use self::visits::Use;
 pub(crate) use self::visits::Walks;
 use self::walk::Intent;
@@ -34,7 +37,7 @@ impl Fs {
     /// Notes that a lookup has found `file` as `name` in `dir`, and is about to want its attributes.
     pub(super) fn note_lookup(&self, dir: FileId, name: &[u8], file: FileId) {
         let is_miss = !self.note_place(file, dir);
-        self.note_use(&Use { dir, name, file, deed: Intent::Stat, is_miss });
+        self.note_use((dir, name), file, Intent::Stat, is_miss);
     }
 
     /// Remembers that `file` was found in `dir`, since a read does not say so. False if the file is not loaded.
@@ -46,7 +49,7 @@ impl Fs {
     pub(crate) fn note_reading(&self, locked: &Shared) {
         if let Some(dir) = locked.found_in.get() {
             let is_miss = self.lacks_contents(locked);
-            self.note_use(&Use { dir, name: b"", file: locked.id, deed: Intent::Read, is_miss });
+            self.note_use((dir, b""), locked.id, Intent::Read, is_miss);
         }
     }
 
@@ -55,11 +58,12 @@ impl Fs {
         let look = || Tree::of(self, &self.shared_at_once(dir)?).find(name).now_or_never()?.ok()?;
         if let Some(file) = self.directories.hints.guess(dir, name).or_else(look).map(|target| target.file) {
             let is_miss = self.lacks(file, Intent::Remove);
-            self.note_use(&Use { dir, name, file, deed: Intent::Remove, is_miss });
+            self.note_use((dir, name), file, Intent::Remove, is_miss);
         }
     }
 
-    fn note_use(&self, it: &Use) {
+    fn note_use(&self, (dir, name): (FileId, &[u8]), file: FileId, deed: Intent, is_miss: bool) {
+        let it = &Use { dir, name, file, deed, is_miss, is_owned: is_miss && self.is_owned_elsewhere(dir) };
         if let Some(walk) = self.directories.walks.used(it, |dir| self.parent_if_loaded(dir)) {
             self.prefetch_if_due(walk);
         }

@@ -1,4 +1,4 @@
-//! Turning an item of a walk's agenda into the files that it stands for, by reading a directory whose lock is here.
+//! Turning an item of a walk's agenda into the files that it stands for, without asking any node for a directory.
 //!
 //! Where misses follow a known order, what comes next in it is planned. Where they follow none, a directory is planned
 //! once they have cost as much as all of it would, and never for removal.
@@ -43,6 +43,14 @@ struct Part {
     rest: Option<u64>,
 }
 
+impl Part {
+    fn add(&mut self, fs: &Fs, entry: Entry) {
+        if fs.is_plausible(entry.file) {
+            self.entries[usize::from(entry.file.is_directory())].push(entry);
+        }
+    }
+}
+
 impl Fs {
     /// The items that `item` stands for, if any.
     pub(super) async fn plan(&self, walk: &SharedWalk, item: Item) -> Option<Vec<Item>> {
@@ -50,6 +58,11 @@ impl Fs {
             Item::File(..) | Item::Directory(..) => None,
             Item::Missed { dir, are_directories, intent } => {
                 self.plan_for_misses(walk, dir, are_directories.into(), intent).await
+            }
+            Item::Series { dir, after, intent } => {
+                let files = self.ask_for_series(dir, after).await.filter(|files| !files.is_empty())?;
+                self.directories.walks.planned(dir, walk, intent);
+                Some(each(files, intent).collect())
             }
             Item::Rest { dir, from, intent } => {
                 let Part { entries: [files, _], rest } = self.read_part(dir, from).await?;
@@ -113,11 +126,12 @@ impl Fs {
     }
 
     async fn plan_siblings(&self, walk: &SharedWalk, dir: FileId) -> Option<Vec<Item>> {
-        let Part { entries: [files, mut others], .. } = self.read_part(dir, 0).await?;
+        let Part { entries: [files, mut others], .. } =
+            self.read_part(dir, 0).await.or_else(|| self.last_listing(dir))?;
         let (entered, last, is_listed) =
             self.directories.walks.with(dir, |it| (it.entered, it.last_entered, it.is_listed))?;
         let mut walk = walk.borrow_mut();
-        walk.entries_owed += files.len() + others.len();
+        walk.steps_owed += (files.len() + others.len()) / FILES_PER_MISS;
         // `rm -r a b` says nothing of `c`, which other nodes may be reading.
         let removes = walk.intent() == Some(Intent::Remove);
         if removes && !is_listed {
@@ -132,6 +146,15 @@ impl Fs {
         Some(trees(&walk.orders[1].onwards(order.and(path.last()), others), walk.intent()))
     }
 
+    /// The entries that a directory had when its owner last listed it for this node.
+    fn last_listing(&self, dir: FileId) -> Option<Part> {
+        let mut part = Part::default();
+        self.directories.listings.recall(dir, |it| {
+            part.add(self, Entry { position: it.next, name: it.name.into(), file: it.file });
+        })?;
+        Some(part)
+    }
+
     /// Reads entries of `dir` from position `from` on. Whoever wants its lock waits for only one piece of that.
     async fn read_part(&self, dir: FileId, mut from: u64) -> Option<Part> {
         let (mut part, mut count) = (Part::default(), 0usize);
@@ -139,8 +162,7 @@ impl Fs {
             let locked = self.shared_at_once(dir).filter(|it| it.expect_directory().is_ok())?;
             let collect = |position, value: &[u8]| {
                 let DirEntry { file, name, .. } = DirEntry::decode(value)?;
-                let entry = self.is_plausible(file).then(|| Entry { position, name: name.into(), file });
-                part.entries[usize::from(file.is_directory())].extend(entry);
+                part.add(self, Entry { position, name: name.into(), file });
                 count += 1;
                 let is_full = count.is_multiple_of(PIECE_ENTRIES);
                 Ok(if is_full { ControlFlow::Break(position + 1) } else { ControlFlow::Continue(()) })

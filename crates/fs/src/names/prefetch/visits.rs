@@ -12,6 +12,7 @@ use allmend_format::FileId;
 use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
 
+use super::series::are_in_a_row;
 use super::walk::{Intent, Item, PAUSE_MAX, SharedWalk, Walk};
 
 /// How many directories are remembered.
@@ -66,6 +67,8 @@ pub struct Use<'a> {
     pub file: FileId,
     pub deed: Intent,
     pub is_miss: bool,
+    /// For a miss: whether another node owns the directory.
+    pub is_owned: bool,
 }
 
 impl Default for Walks {
@@ -123,6 +126,7 @@ impl Walks {
         if is_surprise && levels > 0 && walk.borrow().misses >= MISSES_MIN {
             let siblings = above[..levels].iter().map(|&dir| Item::Siblings { dir });
             walk.borrow_mut().turn_to([Item::Tree { dir, from: 0 }].into_iter().chain(siblings));
+            self.foresee(dir, walk, intent);
         }
     }
 
@@ -167,7 +171,7 @@ impl Visit {
     }
 
     /// Returns whether the directory has just come to count as entered.
-    fn note(&mut self, &Use { dir, name, file, deed, is_miss }: &Use) -> bool {
+    fn note(&mut self, &Use { dir, name, file, deed, is_miss, is_owned }: &Use) -> bool {
         let (mut walk, are_directories) = (self.walk.borrow_mut(), file.is_directory());
         if are_directories && !self.is_listed {
             return false;
@@ -192,13 +196,11 @@ impl Visit {
         }
         if misses.add(file, name) {
             walk.misses += 1;
-            // Each try that has not helped doubles the wait for the next.
-            if misses.count >= MISSES_MIN && (misses.count <= MISSES_KEPT || misses.count.is_power_of_two()) {
-                let intent = if are_directories {
-                    Intent::Stat
-                } else {
-                    walk.intent().map_or(deed, |it| it.max(deed))
-                };
+            let intent =
+                if are_directories { Intent::Stat } else { walk.intent().map_or(deed, |it| it.max(deed)) };
+            if is_owned && misses.begin_a_series() {
+                walk.hurry(Item::Series { dir, after: file, intent });
+            } else if !is_owned && misses.call_for_a_plan() {
                 walk.hurry(Item::Missed { dir, are_directories, intent });
             }
         }
@@ -207,6 +209,17 @@ impl Visit {
 }
 
 impl Misses {
+    /// Each plan that has not helped doubles the wait for the next.
+    fn call_for_a_plan(&self) -> bool {
+        self.count >= MISSES_MIN && (self.count <= MISSES_KEPT || self.count.is_power_of_two())
+    }
+
+    /// Whether the last two are of files that were made in a row, and the one before is not.
+    fn begin_a_series(&self) -> bool {
+        let mut pairs = self.latest.windows(2).rev().map(|pair| are_in_a_row(pair[0].0, pair[1].0));
+        pairs.next() == Some(true) && pairs.next() != Some(true)
+    }
+
     /// Returns false if `file` was the last one too.
     fn add(&mut self, file: FileId, name: &[u8]) -> bool {
         if self.latest.last().is_some_and(|(last, _)| *last == file) {

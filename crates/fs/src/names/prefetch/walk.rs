@@ -47,6 +47,8 @@ pub enum Item {
     Directory(FileId, Intent),
     /// The files of `dir` that its misses point to, or its subdirectories.
     Missed { dir: FileId, are_directories: bool, intent: Intent },
+    /// The files that were made in `dir` right `after` one.
+    Series { dir: FileId, after: FileId, intent: Intent },
     /// The files of a large directory, from one position on.
     Rest { dir: FileId, from: u64, intent: Intent },
     /// All that is below `dir`, from one position on.
@@ -65,8 +67,8 @@ pub struct Walk {
     credit: usize,
     /// How many items have been prefetched that it has not reached.
     lead: usize,
-    /// How many entries have been read for its agenda that its steps have not paid for.
-    pub entries_owed: usize,
+    /// How many steps it must take to pay for the directories that were read for it, and for the locks that were refused.
+    pub steps_owed: usize,
     pub misses: usize,
     /// What it did to its latest files, the newest first. It may not be done with that one.
     deeds: [Option<Intent>; 5],
@@ -100,7 +102,7 @@ impl Walk {
     pub fn step(&mut self, to: FileId) {
         self.last_step = env::now();
         self.credit = (self.credit + FILES_PER_MISS).min(LEAD_MAX);
-        self.entries_owed = self.entries_owed.saturating_sub(FILES_PER_MISS);
+        self.steps_owed = self.steps_owed.saturating_sub(1);
         self.lead = self.lead.saturating_sub(1);
         if !to.is_directory() {
             self.deeds.rotate_right(1);
@@ -113,9 +115,9 @@ impl Walk {
         self.deeds[0] = self.deeds[0].max(Some(deed));
     }
 
-    /// Replaces the agenda, which has proved wrong, unless it is too soon to read the same directories again.
+    /// Replaces the agenda, which has proved wrong, unless that has yet to be paid for.
     pub fn turn_to(&mut self, items: impl Iterator<Item = Item>) {
-        if self.entries_owed == 0 {
+        if self.steps_owed == 0 {
             self.agenda = items.collect();
             (self.lead, self.credit) = (0, self.credit.min(BATCH_MAX));
         }
