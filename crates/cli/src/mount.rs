@@ -21,7 +21,7 @@ use rustix::io::Errno;
 use rustix::process::geteuid;
 
 use crate::connect::DiskArgs;
-use crate::process::{QuitSignals, quit_signal, raise_file_limit, raise_priority};
+use crate::process::{QuitSignals, quit_signal, raise_file_limit, raise_priority, reserve_descriptors};
 use crate::{leaving, size};
 
 const EXAMPLES: &str = "\
@@ -181,6 +181,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
     ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
+    reserve_descriptors();
     raise_priority();
     if args.rejoin && !Link::is_expected() {
         return args.supervise();

@@ -22,6 +22,14 @@ pub fn raise_file_limit() {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit });
 }
 
+/// Makes room for the descriptors of a large cluster. It must come before the second thread: from then on the kernel waits for
+/// a grace period of RCU each time that it doubles the table (`expand_fdtable`), which stops the caller for tens of milliseconds.
+pub fn reserve_descriptors() {
+    const DESCRIPTORS: u64 = 4096;
+    let room = getrlimit(Resource::Nofile).current.map_or(DESCRIPTORS, |limit| limit.min(DESCRIPTORS));
+    let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), room as i32 - 1);
+}
+
 /// Puts this thread, and those that it will start, ahead of ordinary programs, unless a priority has been chosen for it.
 ///
 /// It works for all of them at once. With only the share of one, it falls behind as soon as they fill the processors.

@@ -73,6 +73,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Does [`Kernel::expire_names`] and [`Kernel::rights_of`] for many `inodes` in one call. `None` if it cannot.
+    fn review(&self, _inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<Vec<Option<Rights>>>> {
+        Box::pin(async { None })
+    }
+
     /// Has the attributes and the ACL of `dir` expired if the lease ends, for as long as the result lives. `None` if only the
     /// node can. A drop of pages does that.
     fn post_gate(&self, dir: NodeId) -> Option<Posted> {

@@ -145,9 +145,8 @@ impl Session {
     /// If this fails or is cancelled, the mount waits for another successor, and this process must [exit](Link::exit).
     pub async fn take_over(fs: Rc<Fs>, heir: Heir, options: &Options, link: Rc<Link>) -> io::Result<Self> {
         let _patience = fs.cluster().ask_for_patience().await;
-        spawn_blocking(probe).await??;
         let held = heir.held_requests();
-        let Heir { device, mountpoint, gate, features, first_request, root, tables, .. } = heir;
+        let Heir { device, mountpoint, gate, features, first_request, root, tables, began, .. } = heir;
         let (connection, relief) = (mountpoint.connection(), Some(link.relief()));
         let watchdog =
             Watchdog::start(connection, device.as_fd(), &device.board, gate, fs.cluster(), options, relief)?;
@@ -161,7 +160,7 @@ impl Session {
         tokio::select! {
             biased;
             reason = adapter.fs().stopped() => return Err(io::Error::other(reason)),
-            outcome = adapter.take_over(&unanswered) => outcome.map_err(io::Error::other)?,
+            outcome = adapter.take_over(&unanswered, began) => outcome.map_err(io::Error::other)?,
         };
         link.begin_serving(&adapter);
         let (mountpoint, watchdog) = (Arc::new(mountpoint.ready()), Some(ManuallyDrop::into_inner(watchdog)));

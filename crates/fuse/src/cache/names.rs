@@ -22,7 +22,7 @@ use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::inodes::{File, Inode, Name};
-use super::receipts::{Receipt, Receipts, WAIT_MAX};
+use super::receipts::{Receipts, WAIT_MAX};
 use super::{Cache, count};
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
@@ -206,8 +206,8 @@ impl Cache {
         }
     }
 
-    /// The same for an inode that an earlier process has told the kernel of, perhaps in a reply that is `late`.
-    pub(super) fn doubt_inherited(&self, inode: &Inode, late: Option<&Rc<Receipt>>) {
+    /// The same for an inode that an earlier process has told the kernel of. None is expired before its replies have taken effect.
+    pub(super) fn doubt_inherited(&self, inode: &Inode) {
         // One that has lost its name here may have it still in the kernel.
         let name = inode.name().unwrap_or((inode.last_parent(), Bytes::new()));
         let dir = self.inode(name.0).filter(|dir| dir.file.id.is_directory());
@@ -217,7 +217,6 @@ impl Cache {
         }
         inode.trust.name.replace(Some(name));
         inode.trust.standing.set(Standing::Trusted);
-        late.iter().for_each(|&receipt| inode.trust.receipts.add(receipt.clone()));
         self.doubt(inode);
     }
 

@@ -5,14 +5,20 @@
 use std::rc::Rc;
 
 use allmend_env::{Pace, spawn};
+use futures::{StreamExt, stream};
 
 use super::inodes::Inode;
 use super::pages::WHOLE_FILE;
+use super::rights::rights_in;
 use super::{Attributes, Cache};
 use crate::kernel::LAST_SIZE;
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
 use crate::tables::{Field, Tables};
+
+/// How many inodes one call looks at, and how many such calls run at once.
+const REVIEW_BATCH: usize = 2048;
+const REVIEWERS: usize = 4;
 
 impl Cache {
     /// Adds the inodes in `tables`, and keeps those up to date from now on. There may be millions.
@@ -27,8 +33,6 @@ impl Cache {
             }
             restored.push(self.inodes.borrow_mut().restore(record, Attributes::new(record.told())));
         }
-        // A node that has handed over has seen each reply take effect.
-        let late = (tables.header.get(Field::IsOrderly) == 0).then(|| self.receipts.expect(0));
         for inode in restored {
             pace.step().await;
             let record = inode.record.expect("it was made from one");
@@ -49,7 +53,7 @@ impl Cache {
                 }
                 (parent, _) => inode.last_parent.set(parent.unwrap_or(NodeId::ROOT)),
             }
-            self.doubt_inherited(&inode, late.as_ref());
+            self.doubt_inherited(&inode);
         }
     }
 
@@ -67,6 +71,25 @@ impl Cache {
             // At its old end, `splice` would send no request.
             kernel.notify(Notification::RaiseSize(inode.id, LAST_SIZE)).await
         });
+    }
+
+    /// Expires the names of restored `inodes`, and finds which have the mode and the owner that they were told. The earlier
+    /// process's replies must have taken effect. Whatever is left takes a call of the node's own for each inode that a
+    /// program uses, and a busy mount asks for those faster than they can be made.
+    pub async fn review(&self, inodes: &[Rc<Inode>]) {
+        let review = async |batch: &[Rc<Inode>]| {
+            let seen = self.kernel.review(batch.iter().map(|inode| inode.id).collect()).await;
+            for (inode, rights) in batch.iter().zip(seen.into_iter().flatten()) {
+                let state = &inode.attributes;
+                if rights == Some(rights_in(&state.told())) && !state.rights.are_being_stored() {
+                    state.rights.are_behind.set(false);
+                }
+                if !inode.trust.holds() {
+                    self.note_expiry(inode);
+                }
+            }
+        };
+        stream::iter(inodes.chunks(REVIEW_BATCH)).for_each_concurrent(REVIEWERS, review).await;
     }
 
     /// Ends every timeout of attributes, and so closes every gate, so that the kernel asks before it believes anything. Returns the inodes.

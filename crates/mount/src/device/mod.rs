@@ -171,6 +171,10 @@ impl Kernel for Device {
         self.own_calls.expire_names(inodes).boxed_local()
     }
 
+    fn review(&self, inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<Vec<Option<Rights>>>> {
+        self.own_calls.review(inodes).boxed_local()
+    }
+
     fn has_yet_to_raise(&self, inode: NodeId) -> bool {
         self.notifier.has_yet_to_raise(inode)
     }

@@ -110,8 +110,22 @@ impl OwnCalls {
     pub fn rights_of(&self, inode: NodeId, is_open: bool) -> impl Future<Output = Option<Rights>> + use<> {
         let inode = self.handle(inode);
         let look = move |shared: &Shared| statx(&*shared.reach_by(inode, is_open)?, AtFlags::STATX_DONT_SYNC);
-        let rights = |it: Statx| Rights { mode: it.stx_mode.into(), uid: it.stx_uid, gid: it.stx_gid };
-        self.spawn(look).map(move |(_, seen)| seen.map(rights))
+        self.spawn(look).map(move |(_, seen)| seen.map(rights_in))
+    }
+
+    /// See [`Kernel::review`](allmend_fuse::Kernel::review).
+    pub fn review(&self, inodes: Vec<NodeId>) -> impl Future<Output = Option<Vec<Option<Rights>>>> + use<> {
+        let inodes = Vec::from_iter(inodes.into_iter().map(|inode| self.handle(inode)));
+        let review = move |shared: &Shared| {
+            let place = open_to_read(&shared.any_file()?)?;
+            let look = |inode| match open_handle(&place, inode) {
+                Ok(file) => Some(statx(&file, AtFlags::STATX_DONT_SYNC).map(rights_in)),
+                Err(Errno::STALE) => Some(None),
+                Err(_) => None,
+            };
+            inodes.into_iter().map(look).collect()
+        };
+        self.spawn(review).map(|(_, seen)| seen)
     }
 
     /// Starts a `statx` that must send one. The result is its thread.
@@ -346,6 +360,10 @@ impl Shared {
 
 fn statx(file: &OwnedFd, flags: AtFlags) -> Option<Statx> {
     rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | flags, StatxFlags::SIZE).ok()
+}
+
+fn rights_in(seen: Statx) -> Rights {
+    Rights { mode: seen.stx_mode.into(), uid: seen.stx_uid, gid: seen.stx_gid }
 }
 
 fn open_to_read(place: &OwnedFd) -> Option<OwnedFd> {

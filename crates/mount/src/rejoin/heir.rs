@@ -25,6 +25,7 @@ use super::{memory, processes};
 use crate::Options;
 use crate::callers::procfs::{self, Procfs};
 use crate::device::Device;
+use crate::device::probe::probe;
 use crate::mountpoint::Mountpoint;
 use crate::threads;
 use crate::watchdog::gate::Gate;
@@ -50,6 +51,8 @@ pub struct Heir {
     pub(crate) first_request: Vec<u8>,
     pub(crate) root: FileId,
     pub(crate) tables: Rc<Tables>,
+    /// No earlier node has sent a reply since.
+    pub(crate) began: Instant,
     predecessor: u32,
     kernel_resends: bool,
     /// `None` where one has been answered.
@@ -71,6 +74,8 @@ impl Heir {
         }
         header.set(Field::Reader, std::process::id().into());
         threads::reserve()?;
+        // Before it joins: a fork stops every thread, and a member keeps locks for others.
+        threads::spawn_blocking(probe).await??;
         let mountpoint = Mountpoint::inherit(&mounted.attachment, options);
         let mut descriptors = link.descriptors.take();
         let file = descriptors.next().ok_or(io::ErrorKind::NotFound)?;
@@ -84,6 +89,7 @@ impl Heir {
             first_request: mounted.first_request.clone(),
             root: zerocopy::transmute!(mounted.root),
             tables: Tables::open(link.memory).ok_or_else(memory::other_layout)?.into(),
+            began: now(),
             predecessor,
             kernel_resends: kernel_resends(&mounted.first_request, options),
             held: Rc::default(),

@@ -180,7 +180,7 @@ impl Seat {
         held.into_iter().for_each(|request| adapter.accept(request.into()));
         machine.serve(adapter.clone());
         let work = async {
-            if let Err(reason) = adapter.take_over(&unanswered).await {
+            if let Err(reason) = adapter.take_over(&unanswered, env::now()).await {
                 assert!(fs.expect_not_stopped().is_err(), "the mount has died: {reason}");
                 return;
             }

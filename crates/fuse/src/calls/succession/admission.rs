@@ -209,6 +209,9 @@ impl Adapter {
         {
             admitted.mark.set(Some(mark));
             succession.jobs.leave_in_doubt(request.header.thread);
+            if matches!(opcode, Opcode::Rename | Opcode::Rename2) {
+                self.follow_failed(request);
+            }
             return Some(Errno::IO);
         }
         if !self.has_barred_jobs() || matches!(kind, Kind::Release | Kind::WriteBack) {
@@ -284,6 +287,7 @@ impl Adapter {
             _ => None,
         };
         let shown = found.as_ref().or(inode.as_ref());
+        shown.inspect(|inode| self.be_present_in(inode));
         if let Some((inode, record)) = shown.and_then(|inode| Some((inode, inode.record?))) {
             let told = inode.attributes.told();
             record.set_told(&told);

@@ -9,10 +9,12 @@
 //! - `admission` is what each request passes on its way in and out.
 //! - `risks` keeps the list of who would lose something, and keeps it short.
 //! - `descriptors` keeps the table of what is open.
+//! - `directories` makes up for the moves that no node has heard of.
 //! - `takeover` is a successor's first work, and `handover` the last work of a node that is upgraded.
 
 mod admission;
 mod descriptors;
+mod directories;
 mod handover;
 mod risks;
 mod takeover;

@@ -14,9 +14,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, Pace, failpoint, sleep_until, spawn, timeout};
+use allmend_env::{Instant, failpoint, sleep_until, spawn, timeout};
 use allmend_fs::{EXECUTE, Error};
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -27,9 +26,8 @@ use crate::cache::inodes::Inode;
 use crate::cache::pages::WHOLE_FILE;
 use crate::cache::to_wire;
 use crate::calls::Adapter;
-use crate::calls::following::Cause;
 use crate::calls::handles::rights_for;
-use crate::calls::moves::can_move;
+use crate::kernel::WAIT_FOR_UNSEEN;
 use crate::protocol::abi::NodeId;
 use crate::tables::{Field, Note};
 
@@ -75,10 +73,10 @@ impl Adapter {
     }
 
     /// Makes the kernel safe to serve, and bars the jobs that have lost something. `unanswered` has the numbers of all
-    /// the requests that an earlier process had read, and perhaps others.
+    /// the requests that an earlier process had read, and perhaps others. None has sent a reply since `ended_by`.
     ///
     /// It fails, with the reason, if the mount cannot go on. Otherwise [`Adapter::begin_serving`] must follow.
-    pub async fn take_over(&self, unanswered: &[u64]) -> Result<(), String> {
+    pub async fn take_over(&self, unanswered: &[u64], ended_by: Instant) -> Result<(), String> {
         let succession = self.succession();
         let (tables, header) = (&succession.tables, succession.tables.header);
         if header.get(Field::IsIncomplete) != 0 {
@@ -98,7 +96,12 @@ impl Adapter {
                 false => open.entry(descriptor.inode()).or_default().push(descriptor),
             }
         }
+        // A node that has handed over has seen each reply take effect.
+        if header.get(Field::IsOrderly) == 0 {
+            sleep_until(ended_by + WAIT_FOR_UNSEEN).await;
+        }
         let inodes = self.cache.doubt_everything().await;
+        self.cache.review(&inodes).await;
         let mut verdict = Verdict::default();
         let risks = Vec::from_iter(tables.risks.records());
         let mut tainted = FxHashSet::default();
@@ -149,9 +152,7 @@ impl Adapter {
         succession.tables.header.set(Field::PagesWentInTime, 0);
         succession.tables.header.set(Field::IsOrderly, 0);
         succession.tables.write_note(Note::Bequest, &[]);
-        // A rename that fails may have reached the tables, and has not reached the kernel.
-        let may_be_misnamed = !succession.half_made.borrow().is_empty();
-        spawn(self.this.upgrade().expect("it is in use").follow_all(may_be_misnamed));
+        spawn(self.this.upgrade().expect("it is in use").catch_up_on_all());
         succession.enter(Phase::Serving);
     }
 
@@ -304,36 +305,5 @@ impl Adapter {
         self.cache.raise_unless_current(&inode.file, attr.size).await;
         self.cache.lower_for_appends(inode, attr.size).await;
         self.cache.bring_owner(&inode.file, &attr, |other| other.id == inode.id).await;
-    }
-
-    /// Brings the directories that `getcwd` shows to where they are now, since that asks nobody.
-    async fn follow_working_directories(&self, succession: &Succession) {
-        let numbers = FxHashSet::from_iter(succession.jobs.working_directories().await.into_iter().flatten());
-        let mut shown = BTreeMap::new();
-        let all = self.cache.inodes.borrow().all();
-        for inode in all.into_iter().filter(|inode| numbers.contains(&inode.file.id.block().0)) {
-            let mut next = Some(inode);
-            while let Some(inode) = next.filter(|it| can_move(it) && !shown.contains_key(&it.id.0))
-                && let Some((parent, _)) = inode.name()
-            {
-                next = self.inode(parent).ok();
-                shown.insert(inode.id.0, self.follow(&inode, Cause::Moved(None)));
-            }
-        }
-        join_all(shown.into_values()).await;
-    }
-
-    /// Brings each directory to where it is now, since no move was heard of while there was no node.
-    async fn follow_all(self: Rc<Self>, must_walk: bool) {
-        let (mut directories, pace) = (self.cache.inodes.borrow().all(), Pace::default());
-        directories.retain(|inode| can_move(inode));
-        let follow = async |inode: Rc<Inode>| {
-            pace.step().await;
-            inode.file.presence.get_or_init(|| self.fs.be_present_in(inode.file.id));
-            if inode.name().is_some() {
-                self.follow(&inode, if must_walk { Cause::Dropped } else { Cause::Moved(None) }).await;
-            }
-        };
-        stream::iter(directories).for_each_concurrent(AT_ONCE, follow).await;
     }
 }

@@ -1,0 +1,79 @@
+//! Making up for the moves of directories that nobody heard of while the mount had no node.
+//!
+//! The kernel may have very many directories, and each costs two locks and a read of the disk. So those in which programs work
+//! come before any call, any other comes when a call names it, and the rest follow at a pace that leaves the node to its jobs.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::sleep;
+use futures::future::join_all;
+use rustc_hash::FxHashSet;
+
+use super::Succession;
+use crate::cache::inodes::Inode;
+use crate::calls::Adapter;
+use crate::calls::following::Cause;
+use crate::calls::moves::can_move;
+use crate::protocol::abi::NodeId;
+use crate::protocol::request::Request;
+
+/// So many directories are caught up on in each step, which makes 400 a second.
+const IN_A_STEP: usize = 8;
+const STEP: Duration = Duration::from_millis(20);
+
+impl Adapter {
+    /// Brings the directories that `getcwd` shows to where they are now, since that asks nobody.
+    pub(super) async fn follow_working_directories(&self, succession: &Succession) {
+        let numbers = FxHashSet::from_iter(succession.jobs.working_directories().await.into_iter().flatten());
+        let mut shown = BTreeMap::new();
+        let all = self.cache.inodes.borrow().all();
+        for inode in all.into_iter().filter(|inode| numbers.contains(&inode.file.id.block().0)) {
+            let mut next = Some(inode);
+            while let Some(inode) = next.filter(|it| can_move(it) && !shown.contains_key(&it.id.0))
+                && let Some((parent, _)) = inode.name()
+            {
+                next = self.inode(parent).ok();
+                self.be_present_in(&inode);
+                shown.insert(inode.id.0, self.follow(&inode, Cause::Moved(None)));
+            }
+        }
+        join_all(shown.into_values()).await;
+    }
+
+    /// Catches up on `inode` if it is a directory, and hears of its moves from now on.
+    pub(super) fn be_present_in(&self, inode: &Inode) {
+        if is_unheeded(inode) {
+            inode.file.presence.get_or_init(|| self.fs.be_present_in(inode.file.id));
+        }
+    }
+
+    /// Does that for every directory, the open ones at once.
+    pub(super) async fn catch_up_on_all(self: Rc<Self>) {
+        let mut directories = self.cache.inodes.borrow().all();
+        directories.retain(|inode| can_move(inode));
+        directories.iter().filter(|it| it.opens.get() > 0).for_each(|open| self.be_present_in(open));
+        for (count, inode) in directories.into_iter().filter(|inode| is_unheeded(inode)).enumerate() {
+            if count % IN_A_STEP == IN_A_STEP - 1 {
+                sleep(STEP).await;
+            }
+            self.be_present_in(&inode);
+        }
+    }
+
+    /// For a `rename` that an earlier process had begun, and that fails. It may have reached the tables, and has not reached the kernel.
+    pub(super) fn follow_failed(&self, rename: &Request) {
+        let parents = [Some(rename.inode()), rename.peek().ok().map(NodeId)];
+        let all = self.cache.inodes.borrow().all();
+        for inode in all.iter().filter(|inode| can_move(inode)) {
+            if inode.name().is_some_and(|(parent, _)| parents.contains(&Some(parent))) {
+                drop(self.follow(inode, Cause::Dropped));
+            }
+        }
+    }
+}
+
+fn is_unheeded(inode: &Inode) -> bool {
+    can_move(inode) && inode.file.presence.get().is_none()
+}
