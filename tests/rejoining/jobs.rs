@@ -287,6 +287,23 @@ fn a_job_fails_that_may_have_seen_an_old_page_but_not_if_its_file_is_unchanged()
 }
 
 #[test]
+fn nor_if_its_pages_went_in_time_while_a_neighbours_dirty_page_could_not() {
+    let rig = Rig::new(&[]);
+    ["texture", "cache"].iter().for_each(|name| rig.put(name, "old"));
+    let reader = rig.job(
+        "pages = mmap.mmap(os.open('texture', os.O_RDONLY), 0, prot=mmap.PROT_READ); pages[0]; pause(); say(pages[:])",
+    );
+    let storer = rig.job(
+        "pages = mmap.mmap(os.open('cache', os.O_RDWR), 0); pages[0]; say('at half')
+while True: pages[0] = 1; time.sleep(0.001)",
+    );
+    rig.replace_node(Fault::Pause, || rig.put("texture", "new"));
+    reader.expect(&["b'new'"]);
+    assert!(!storer.wait().success());
+    rig.finish();
+}
+
+#[test]
 fn the_mount_dies_if_a_loser_cannot_be_kept_from_it() {
     let rig = Rig::new(&[]);
     rig.put("lost", "old");

@@ -27,6 +27,11 @@ const HEADER_WORDS: usize = 512;
 /// Where the header has the count of each table's records that have ever been used.
 const COUNTS: usize = 32;
 
+/// Where it lists the inodes whose pages the watchdog could not drop in time.
+const LATE: usize = 64;
+/// How many of those there can be.
+pub const LATE_MAX: usize = 256;
+
 /// The words in a record and the records in a table, in the order of the fields of [`Tables`].
 const SHAPES: [(usize, usize); 5] =
     [(inodes::WORDS, 1 << 24), (8, OPEN_MAX), (1, OPEN_MAX), (2, OPEN_MAX), (notes::WORDS, 1 << 20)];
@@ -54,7 +59,8 @@ pub enum Field {
     Ended,
     /// Until when another node may act on a call that was under way.
     CallersKeptUntil,
-    /// Set if the watchdog has dropped every page of the open files before another node could change one.
+    /// Set if the watchdog has dropped every page of the open files before another node could change one, but for
+    /// those of the [late inodes](Header::late_inodes).
     PagesWentInTime,
 }
 
@@ -71,6 +77,16 @@ impl Header {
     /// Writes one.
     pub fn set(self, field: Field, value: u64) {
         self.0[field as usize].store(value, Release);
+    }
+
+    /// The exceptions to [`Field::PagesWentInTime`], with zeros between them. Once that is set, they only get fewer.
+    pub fn late_inodes(self) -> [u64; LATE_MAX] {
+        std::array::from_fn(|index| self.0[LATE + index].load(Acquire))
+    }
+
+    /// Writes those.
+    pub fn set_late_inodes(self, inodes: [u64; LATE_MAX]) {
+        self.0[LATE..].iter().zip(inodes).for_each(|(word, inode)| word.store(inode, Release));
     }
 }
 

@@ -175,7 +175,7 @@ impl Watch<'_> {
             });
             sweep.advance(|inode| combers.iter().for_each(|combers| self.comb_file(inode, combers)));
             let are_gone = sweep.is_done() && self.notices.lease_end() == end;
-            self.punctuality.note_pages(are_gone);
+            self.punctuality.note_pages(sweep.last_files().filter(|_| self.notices.lease_end() == end));
             self.answer(are_gone);
             pause = if sweep.is_done() || sweep.asleep_for() > Timing::LEASE { SILENT_POLL } else { STEP };
         }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use allmend_cluster::Timing;
 use allmend_env::{Instant, now};
-use allmend_fuse::tables::{Field, Header};
+use allmend_fuse::tables::{Field, Header, LATE_MAX};
 use rustix::event::{PollFd, PollFlags, poll};
 use rustix::net::SendFlags;
 
@@ -36,7 +36,8 @@ impl Relief<'_> {
         if header.get(Field::Server) != node {
             return Some(true);
         }
-        header.set(Field::PagesWentInTime, pages.went_in_time.get().into());
+        let late = pages.late.get().inspect(|late| header.set_late_inodes(*late));
+        header.set(Field::PagesWentInTime, late.is_some().into());
         if header.get(Field::Ended) != node {
             header.set(Field::CallersKeptUntil, notices.callers_kept_until().as_nanos());
             header.set(Field::Ended, node);
@@ -48,24 +49,28 @@ impl Relief<'_> {
     }
 }
 
-/// Whether all pages went before another node could take the last lease for ended.
+/// Which pages went before another node could take the last lease for ended. One dirty page holds up its own file for good,
+/// and must not count against the jobs that have mapped others.
 #[derive(Default)]
 pub struct Punctuality {
     lease_end: Cell<Instant>,
-    went_in_time: Cell<bool>,
+    /// The inodes whose pages may not have, with zeros between them. `None` stands for all.
+    late: Cell<Option<[u64; LATE_MAX]>>,
 }
 
 impl Punctuality {
     /// Notes the `end` that the board shows. Zero says only that the node has ended.
     pub(super) fn note_lease(&self, end: Instant) {
         if end != Instant::ZERO && (end > self.lease_end.replace(end) || end > now()) {
-            self.went_in_time.set(false);
+            self.late.set(None);
         }
     }
 
-    pub(super) fn note_pages(&self, are_gone: bool) {
-        if are_gone && now() <= self.lease_end.get() + Timing::LEASE_MARGIN {
-            self.went_in_time.set(true);
+    /// Notes that all pages are gone but those of the inodes that are `left`, if that is known.
+    pub(super) fn note_pages(&self, left: Option<[u64; LATE_MAX]>) {
+        if let Some(left) = left.filter(|_| now() <= self.lease_end.get() + Timing::LEASE_MARGIN) {
+            let late = self.late.get().unwrap_or(left);
+            self.late.set(Some(late.map(|inode| if left.contains(&inode) { inode } else { 0 })));
         }
     }
 }

@@ -14,6 +14,7 @@ use std::time::Duration;
 
 use allmend_env::{Instant, now};
 use allmend_fuse::protocol::abi::NodeId;
+use allmend_fuse::tables::LATE_MAX;
 
 use crate::callers::procfs::is_runnable;
 use crate::device::board::{List, Notices, SharedMemory};
@@ -22,7 +23,7 @@ use crate::device::board::{List, Notices, SharedMemory};
 pub const STEP: Duration = Duration::from_millis(5);
 
 /// With so many at work, the other files wait until one has ended.
-const SWEEPERS_MAX: usize = 256;
+const SWEEPERS_MAX: usize = LATE_MAX;
 
 /// What the sweepers share with the watchdog.
 struct Progress {
@@ -30,6 +31,8 @@ struct Progress {
     taken: AtomicU64,
     done: AtomicU64,
     /// The inode that each sweeper is at, or zero.
+    at: [AtomicU64; SWEEPERS_MAX],
+    /// The same, until it has been reported as blocked.
     in_hand: [AtomicU64; SWEEPERS_MAX],
 }
 
@@ -75,6 +78,15 @@ impl<'a> Sweep<'a> {
 
     pub fn is_done(&self) -> bool {
         self.progress.as_ref().map_or(0, |progress| progress.done.load(SeqCst)) == self.places()
+    }
+
+    /// The inodes that are being worked on, with zeros between them, if all the others are done.
+    pub fn last_files(&self) -> Option<[u64; SWEEPERS_MAX]> {
+        let Some(progress) = &self.progress else { return self.is_done().then_some([0; _]) };
+        // In this order, since a sweeper lets go of a file before it counts it. So none is counted twice.
+        let done = progress.done.load(SeqCst);
+        let inodes = progress.at.each_ref().map(|inode| inode.load(SeqCst));
+        (done + inodes.iter().filter(|inode| **inode != 0).count() as u64 == self.places()).then_some(inodes)
     }
 
     /// For how long every sweeper has been asleep.
@@ -143,7 +155,10 @@ impl<'a> Sweep<'a> {
         {
             let inode = self.inode_at(place);
             progress.in_hand[index].store(inode.map_or(0, |inode| inode.0), SeqCst);
-            if inode.is_none_or(self.work) {
+            progress.at[index].store(inode.map_or(0, |inode| inode.0), SeqCst);
+            let has_worked = inode.is_none_or(self.work);
+            progress.at[index].store(0, SeqCst);
+            if has_worked {
                 progress.done.fetch_add(1, SeqCst);
             }
         }

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep, spawn};
+use allmend_env::{Instant, now, sleep, sleep_until, spawn};
 use allmend_format::{FileId, SECTOR_BYTES};
 use allmend_fs::{Commit, Fs, Unconfirmed};
 use rustc_hash::FxHashMap;
@@ -21,6 +21,7 @@ use super::admission::Kind;
 use super::{Member, Succession};
 use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
+use crate::calls::handles::OpenFile;
 use crate::protocol::abi::{NodeId, Opcode};
 use crate::tables::Record;
 
@@ -72,6 +73,8 @@ pub struct Risks {
     on_commits: RefCell<FxHashMap<Stake, (Commit, Record)>>,
     on_writes: RefCell<BTreeMap<FileId, OnWrites>>,
     entered: Notify,
+    /// Signalled by a change that is worth no waiting for others.
+    hurry: Notify,
     heard_at: Cell<Instant>,
     is_asking: Cell<bool>,
     heard: Notify,
@@ -161,12 +164,19 @@ impl Succession {
 
     /// Has everything committed that somebody depends on, soon after he is entered.
     pub(super) async fn keep_confirming(self: Rc<Self>, fs: Rc<Fs>) {
-        let is_committing = Rc::new(Cell::new(false));
+        let (is_committing, mut last_round) = (Rc::new(Cell::new(false)), now());
         while fs.cluster().why_stopped().is_none() {
             if self.risks.on_commits.borrow().is_empty() && self.risks.on_writes.borrow().is_empty() {
                 self.risks.entered.notified().await;
             }
-            sleep(self.precautions.confirm_within).await;
+            // A new file is about to be closed, which confirms all its changes together. Nothing follows a write to a log.
+            let next_round = last_round + self.precautions.confirm_within;
+            tokio::select! {
+                biased;
+                () = sleep(self.precautions.confirm_within) => {}
+                () = async { self.risks.hurry.notified().await; sleep_until(next_round).await } => {}
+            }
+            last_round = now();
             // Each file by itself, since one may wait for a silent node.
             self.risks.on_writes.borrow_mut().retain(|file, all| {
                 if all.confirming.is_none() && !all.waiting.is_empty() {
@@ -254,6 +264,11 @@ impl Adapter {
                 }
                 handle.filter(|_| kind == Kind::Change).inspect(|it| _ = enter(Stake::Descriptor(*it)));
             }
+        }
+        let is_old =
+            |open: Rc<OpenFile>| open.opened_at.get().elapsed() > succession.precautions.confirm_within;
+        if is_risky && opcode == Opcode::Write && handle.is_some_and(|it| self.handle(it).is_ok_and(is_old)) {
+            succession.risks.hurry.notify_one();
         }
         is_risky
     }

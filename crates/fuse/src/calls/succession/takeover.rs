@@ -164,7 +164,9 @@ impl Adapter {
         tainted: &FxHashSet<NodeId>,
         verdict: &mut Verdict,
     ) -> Result<(), String> {
-        let went_in_time = succession.tables.header.get(Field::PagesWentInTime) != 0;
+        let header = succession.tables.header;
+        let late = (header.get(Field::PagesWentInTime) != 0).then(|| header.late_inodes());
+        let went_in_time = |id: NodeId| late.as_ref().is_some_and(|late| !late.contains(&id.0));
         let reopen = async |(id, descriptors): (&NodeId, &Vec<Descriptor>)| {
             let inode = self.inode(*id).expect("the kernel has it open");
             let pages = inode.record.filter(|record| record.may_have_pages());
@@ -176,7 +178,7 @@ impl Adapter {
                 () if tainted.contains(id) => Ok(Some("may have loaded a write that was not durable")),
                 () => self.reopen(&inode, descriptors).await.map(|attr| {
                     let has_changed = pages.zip(attr).is_some_and(|(pages, attr)| !pages.pages_match(&attr));
-                    (has_changed && !went_in_time).then_some(STALE)
+                    (has_changed && !went_in_time(*id)).then_some(STALE)
                 }),
             };
             (*id, pages.is_some(), loss)
@@ -188,7 +190,7 @@ impl Adapter {
                 Ok(None) => continue,
                 Ok(loss) => loss,
                 // It has been freed, or is damaged. Each call on it fails, which is no silent loss.
-                Err(_) => (had_pages && !went_in_time).then_some(STALE),
+                Err(_) => (had_pages && !went_in_time(id)).then_some(STALE),
             };
             verdict.disowned.insert(id.0);
             verdict.held.extend(open[&id].iter().filter(|_| loss.is_some()));
