@@ -30,9 +30,6 @@ const ROUNDS_ALLOWED: u64 = 2;
 /// Rounds grow shorter again by one part in this many of the time that passes: a millisecond each second.
 const RECOVERY: u32 = 1000;
 
-/// And what they have grown by is halved in this time, so that the rush of a start does not slow a verdict minutes later.
-const HALF_LIFE: Duration = Duration::from_secs(3);
-
 /// A verdict after this long without one belongs to another incident.
 const CALM: Duration = Duration::from_secs(10);
 
@@ -86,8 +83,7 @@ impl Drop for Question<'_> {
 impl RollCall {
     pub(crate) fn length(&self) -> Duration {
         let (stretch, when) = self.stretch.get();
-        let faded = stretch.mul_f64(0.5f64.powf(when.elapsed().div_duration_f64(HALF_LIFE)));
-        ROUND_MIN + faded.saturating_sub(when.elapsed() / RECOVERY)
+        ROUND_MIN + stretch.saturating_sub(when.elapsed() / RECOVERY)
     }
 
     fn stretch_by(&self, quarters: u32) {
