@@ -4,6 +4,7 @@
 
 mod jobs;
 mod names;
+mod quotas;
 pub mod rig;
 mod supervisor;
 mod survivors;

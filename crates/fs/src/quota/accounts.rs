@@ -104,6 +104,11 @@ impl Accounts {
         }
     }
 
+    /// Has `file` named again by [`Self::take_orphans_to_hurry`], if it is dying.
+    pub fn set_unhurried(&mut self, file: FileId) {
+        self.unhurried.extend(self.dying.contains_key(&file).then_some(file));
+    }
+
     /// The orphans within `quota` that the sweep has yet to look at. Each is named once.
     pub fn take_orphans_to_hurry(&mut self, quota: QuotaId) -> Vec<FileId> {
         let is_within = |file: &FileId| self.table.around(Some(self.dying[file].0)).any(|it| it.id == quota);

@@ -74,6 +74,11 @@ impl Quotas {
         self.accounts.borrow_mut().set_dying(file, None);
     }
 
+    /// Notes that the sweep has left `file`, and would free it if it were [hurried](Sweep::hurry).
+    pub fn left_until_hurried(&self, file: FileId) {
+        self.accounts.borrow_mut().set_unhurried(file);
+    }
+
     /// Adds the counters that have changed to a transaction.
     pub fn drain_changes(&self, changes: &mut Vec<Change>) {
         self.accounts.borrow_mut().drain_changes(changes);

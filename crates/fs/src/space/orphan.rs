@@ -158,6 +158,7 @@ pub(crate) enum Outcome {
 
 impl Sweep for Allocator {
     fn hurry(&self, file: FileId) {
+        self.orphans.spared.yield_to_quota(file);
         self.orphans.schedule(file, Duration::ZERO);
     }
 }
@@ -272,7 +273,12 @@ impl Allocator {
         let is_left = !matches!(outcome, Ok(Outcome::Done));
         // Whoever waits for its part of a quota is about to get that.
         if !matches!(outcome, Ok(Outcome::Unfiled)) {
-            self.quotas.swept(file);
+            match outcome {
+                Ok(Outcome::InDoubt) if self.orphans.spared.would_yield(file) => {
+                    self.quotas.left_until_hurried(file)
+                }
+                _ => self.quotas.swept(file),
+            }
         }
         match outcome {
             Ok(Outcome::InDoubt | Outcome::Unfiled | Outcome::Away) => {

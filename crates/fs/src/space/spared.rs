@@ -2,7 +2,8 @@
 //!
 //! A fenced node's pins end with it. If it rejoins, its programs still have its files open, some of them without a name.
 //! Nobody knows which, so for a while no orphan is freed that the node can have heard of. A shortage ends that early,
-//! and last for the files that are known to have been open. A file that is freed too soon fails its programs, loudly.
+//! and last for the files that are known to have been open. A full quota ends it for all but those.
+//! A file that is freed too soon fails its programs, loudly.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -53,6 +54,22 @@ impl Spared {
     pub(super) fn forget(&self, file: FileId) {
         self.closed_at.borrow_mut().remove(&file);
         self.were_open.borrow_mut().remove(&file);
+    }
+
+    /// Whether `file` is being spared, and [`Self::yield_to_quota`] would end that.
+    pub(super) fn would_yield(&self, file: FileId) -> bool {
+        self.may_yield(file) && matches!(self.closed_at.borrow().get(&file), Some(Some(_)))
+    }
+
+    /// Stops sparing `file`, whose quota is running out, unless it is known to have been open.
+    pub(super) fn yield_to_quota(&self, file: FileId) {
+        if self.may_yield(file) {
+            self.closed_at.borrow_mut().insert(file, None);
+        }
+    }
+
+    fn may_yield(&self, file: FileId) -> bool {
+        self.is_on() && !self.is_in_transit.get() && !self.were_open.borrow().contains(&file)
     }
 
     pub(crate) fn note_death(&self, node: NodeId) {

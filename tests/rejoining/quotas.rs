@@ -1,0 +1,39 @@
+//! A quota holds through a takeover, and what is kept for a successor does not use it up.
+
+use super::rig::{FAULTS, Fault, Rig};
+
+fn rig_with_quota() -> Rig {
+    let rig = Rig::new(&[]);
+    rig.shell("mkdir 1/show");
+    rig.run(["quota", "set", rig.path(1, "show").to_str().unwrap(), "--bytes", "10M"]).expect_success();
+    rig
+}
+
+#[test]
+fn a_job_meets_its_limit_at_the_same_place_however_often_its_node_is_replaced() {
+    let rig = rig_with_quota();
+    let job = rig.job(
+        "fd = os.open('show', os.O_TMPFILE | os.O_WRONLY)
+def add(): assert os.write(fd, bytes(1 << 19)) == 1 << 19; os.fsync(fd)
+add(); add(); add(); pause()
+for step in range(4): add(); add(); add(); add(); pause(step)
+attempt('twentieth', add)",
+    );
+    job.go("half");
+    for (step, fault) in FAULTS.into_iter().chain([Fault::Upgrade]).enumerate() {
+        job.wait_for_log(&format!("at {step}"));
+        rig.renew(fault);
+        job.go(&step.to_string());
+    }
+    job.expect(&["twentieth: EDQUOT"]);
+    rig.finish();
+}
+
+#[test]
+fn deleting_makes_room_at_once_though_a_node_has_just_been_fenced() {
+    let rig = rig_with_quota();
+    rig.shell("head -c 8M /dev/zero > 2/show/old; cat 0/show/old > /dev/null");
+    rig.renew(Fault::Kill);
+    rig.shell("rm 1/show/old; head -c 8M /dev/zero > 2/show/new");
+    rig.finish();
+}
