@@ -151,8 +151,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A disk that was put back to a snapshot under a live node was destroyed](bugs/a-disk-was-put-back-under-a-live-node.md)
 - [A fill waited ten seconds for a smaller size, which the kernel could not take until the fill had ended](bugs/a-fill-waited-for-a-size-that-waited-for-it.md)
 - [A full thin disk that cannot flush stops recovery](bugs/a-full-disk-that-cannot-flush-stops-recovery.md)
-- [A hand-over stood for ten seconds, and was refused](bugs/a-hand-over-stood-for-ten-seconds.md)
-- [A successor that was fenced while it took over did not end](bugs/a-fenced-successor-did-not-end.md)
 - [A hole whose edge could not be written stopped every change of its file](bugs/a-hole-with-a-bad-edge-stops-its-file.md)
 - [A hung controller held up calls that had nothing to do with it](bugs/a-hung-controller-held-up-bystanders.md)
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
@@ -206,6 +204,10 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 ### Fixed
 
 - [A 32-bit program's call was taken for another, and its read or append was lost](bugs/a-32-bit-call-was-taken-for-another.md)
+- [A barred job's read said `EPERM` for `EIO`](bugs/a-barred-jobs-read-said-eperm.md)
+- [A hand-over stood for ten seconds, and was refused](bugs/a-hand-over-stood-for-ten-seconds.md)
+- [A successor that was fenced while it took over did not end](bugs/a-fenced-successor-did-not-end.md)
+- [For a minute after a fence, deleting made no room under a quota](bugs/a-quota-stayed-full-after-a-fence.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bugs/a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bugs/a-burst-outruns-the-reserve.md)
 - [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)

@@ -1,24 +1,28 @@
 # A successor that was fenced while it took over did not end
 
-**Open.** No answer was wrong, but every call on that mount hung until its supervisor was killed, three minutes later.
+No answer was wrong, but every call on that mount hung until its supervisor was killed.
 
 ## How it showed
 
-Once, in the promise checker's scene `rejoin` with every load, on `a9c54a8e` and a machine with a load of 200. A short pause had fenced a node. Its successor logged "joined", and within a second was paused
-until it was fenced too, before it had logged "mounted". On waking it logged "this node has been fenced ...; trying again", and nothing more. No other successor started,
-and 90 s later the supervisor still had a child named `allmend-node`.
-
-    tests/promises/check.py DIR --scene rejoin --nodes 6 --seconds 150 --calm 0.5 --seed 6010 \
-        --jobs saves,logs,flag,cells,maps,direct,names,bursts,publish,frames,moves,attributes,locks,probes,streams
-
-The same seed did not show it on `8010af6e` or `b1045b87`, which have no fix for it. Four other successors that logged "trying again" were replaced as they should be,
-two of them among seven that were paused on purpose just after "joined".
+Once, in the promise checker's scene `rejoin` with every load, on a machine with a load of 200. A successor was paused until it was fenced, between "joined" and "mounted".
+On waking it logged "trying again", and nothing more. Seven others that were paused there on purpose were replaced as they should be.
 
 ## Cause
 
-Not traced: no stack of that process was kept. A guess is that one of its threads slept in a call on its own mount, which the takeover makes, so that the process could not finish its exit.
-The supervisor starts no successor before that, and only a successor would answer the call.
+A takeover makes calls on its own mount. If the process exits during one, that thread sleeps until somebody answers, and `waitpid` does not return before then.
+That was known for a node that serves: its watchdog reports the end, and the successor fails those requests. But a watchdog reports only while it is in charge, and until "mounted" the predecessor's is.
+So the supervisor heard of nothing, and started nobody who could answer. A `kill -9` at that moment did the same.
 
-## What to try
+The deliberate pauses missed it since those calls take under a millisecond of the takeover. A failpoint in the node's own `stat` shows it every time.
 
-Hold a takeover at each of its own calls on the mount, fence it there, and read `/proc/PID/task/*/stack`. The supervisor could fail the requests of a node that has said that it exits.
+## Fix
+
+**A node has ended when it can run no more,** by `/proc`, which is the test that a successor already made of its predecessor. The supervisor looks every 50 ms at a node that has not served yet, or has said that it exits, and every 3 s at any other.
+
+To have the supervisor fail those requests itself would have made it a second reader of the device. To trust the node's word that it exits would have left out the kill.
+
+Not covered: a node whose event loop hangs without exiting is fenced by the others, and its mount waits until somebody kills it. The supervisor cannot tell that from a node that was stopped on purpose.
+
+## Test
+
+`so_does_one_that_ends_in_a_call_on_its_own_mount` in `tests/rejoining/survivors.rs`, for a kill and for a fence.

@@ -125,7 +125,7 @@ Each has a test in `tests/rejoining/jobs.rs`.
 - **A read into a shared mapping was lost in an upgrade,** 42 times in 40 upgrades. The kernel had pinned the page, the hand-over dropped it, and only the old process knew of that write-back.
   I had gone through what the kernel holds, and not through what the node knows about it. A successor now assumes that every mapped file has just lost its pages. It also makes the bytes that it writes for such a read durable, since no table has them.
 - **A killed job took a second for each open file to end** while its mount had no node: each close was watched only after a second. Closes are now watched at once.
-- **Not mended:** `getcwd` can show the old path for some 0.2 s after a takeover, if another node moved the directory meanwhile. Following a move needs the directories' locks, which the held calls have, so it cannot come first.
+- **`getcwd` showed the old path for some 0.2 s after a takeover,** if another node had moved the directory meanwhile. I had thought that following could not come first, since the held calls have the directories' locks. They seldom have those. A successor now finds the working directories in `/proc`, and gives them and their ancestors 500 ms before it serves.
 
 The simulation (`tools/sim/tests/rejoining.rs`) passed 440 seeds, in which some 48,700 jobs succeeded and 1,630 failed with a reason. It has no planted bug yet to show what it would catch, and it did not find the lost read.
 
