@@ -38,6 +38,9 @@ const CALL_IN_SHARE: u64 = 1000;
 /// A file that has a record may also have a name, and be mapped on a node that is waiting for this very space.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// A file that expires before it was trashed is left to its remover's sweep, which comes within this time.
+const SWEPT_WITHIN: Duration = Duration::from_secs(3);
+
 /// How long a call waits while another node is making room.
 const PAUSE: Duration = Duration::from_millis(25);
 
@@ -102,7 +105,18 @@ impl Fs {
             return Ok(u64::MAX);
         }
         let usage = self.statfs().await?;
-        Ok((usage.blocks * (100 - TRASH_FULL_PERCENT) / 100).saturating_sub(usage.free_blocks))
+        Ok((usage.blocks * (100 - TRASH_FULL_PERCENT) / 100)
+            .saturating_sub(usage.free_blocks)
+            .saturating_sub(self.blocks_being_freed()))
+    }
+
+    /// Without counting these, the whole trash would be emptied for want of the space of one file.
+    fn blocks_being_freed(&self) -> u64 {
+        self.trash
+            .being_freed
+            .get()
+            .filter(|(_, since)| since.elapsed() < SWEPT_WITHIN)
+            .map_or(0, |(blocks, _)| blocks)
     }
 
     /// Expires one batch of the volume's oldest records, or as few as hold so many `blocks`. Says whether any has
@@ -204,6 +218,10 @@ impl Fs {
         self.commit(edits).await?;
         if is_listed {
             self.orphans.schedule(file, Duration::ZERO);
+        } else if record.removal.blocks > 0 {
+            self.trash
+                .being_freed
+                .set(Some((self.blocks_being_freed().saturating_add(record.removal.blocks), env::now())));
         }
         env::reached("a record in the trash expired");
         failpoint("fs.trash.after_expiry").await;

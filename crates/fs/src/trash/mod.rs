@@ -27,6 +27,7 @@ mod search;
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use allmend_env::Instant;
 use allmend_format::FileId;
 use allmend_format::trash::Stamp;
 use tokio::sync::Notify;
@@ -46,10 +47,12 @@ pub(crate) struct Trash {
     /// The files that may have notes to be filed.
     unfiled: RefCell<Vec<FileId>>,
     noted: Notify,
+    /// How many blocks of expired files some sweep is about to free, and when the last of them expired.
+    being_freed: Cell<Option<(u64, Instant)>>,
     /// How many records all jobs together have in memory.
     records_in_jobs: Rc<Cell<usize>>,
     /// When the log was last told that the trash is emptied early.
-    warned_at: Cell<Option<allmend_env::Instant>>,
+    warned_at: Cell<Option<Instant>>,
     /// Signalled when the superblock has changed, and may now say that there is a trash.
     pub may_have_begun: Notify,
 }

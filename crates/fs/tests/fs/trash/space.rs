@@ -112,3 +112,16 @@ fn a_thin_disk_gets_its_room_from_the_trash_before_it_refuses_a_write() {
         }
     });
 }
+
+#[test]
+fn no_more_gives_way_than_is_needed_though_its_space_is_slow_to_come() {
+    in_show(async |fs, top| {
+        put(fs, top, "huge", &vec![1; 210 * MIB as usize]).await.unwrap();
+        put(fs, top, "precious", b"x").await.unwrap();
+        for name in ["huge", "precious"] {
+            fs.unlink(top, name.as_bytes()).await.unwrap();
+        }
+        sleep(SWEPT).await;
+        assert_eq!(listed(fs, &Root, "show").await, ["/precious"]);
+    });
+}
