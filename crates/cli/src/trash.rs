@@ -32,7 +32,8 @@ enum Action {
     /// Give a tree a trash, or change what it keeps
     ///
     /// The tree may be in use. Unless it has a quota, its files are labelled first, and the command returns when that is
-    /// done. As with a quota, `mv` across the tree's edge then copies. A setting that is not given stays as it is.
+    /// done. `mv` then copies a directory that crosses the tree's edge, and a hard link across it is refused.
+    /// A setting that is not given stays as it is.
     #[command(after_help = "Example:\n  allmend trash enable /srv/film/shows --keep 7d --min-age 10m")]
     Enable {
         /// The top of the tree.

@@ -268,6 +268,8 @@ impl Fs {
             edit.fields().changed = time;
             if target.is_directory() {
                 edit.fields().parent = parent;
+            } else if labels[0] != labels[1] {
+                edit.fields().quota = labels[usize::from(parent == to_dir)].into();
             }
             edits.push(edit);
         }

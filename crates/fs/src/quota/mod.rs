@@ -92,7 +92,12 @@ impl Quotas {
         inode: &Inode,
         [one, other]: [Option<QuotaId>; 2],
     ) -> Result<()> {
-        let walk = self.accounts.borrow().table().walk();
+        let table = self.table();
+        // No limit is evaded at the edge of a mere trash. A file gets its new label as it crosses, which a whole tree could not.
+        if one != other && !file.is_directory() && table.set_around(one) == table.set_around(other) {
+            return Ok(());
+        }
+        let walk = table.walk();
         let escapes = walk.is_some_and(|walk| other == walk.new && walk.awaits(file, inode));
         if one != other || escapes { Err(Error::OtherQuota) } else { Ok(()) }
     }

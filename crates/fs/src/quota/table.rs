@@ -49,6 +49,14 @@ impl QuotaTable {
         std::iter::successors(find(label), move |quota| find(quota.outer)).take(self.quotas.len())
     }
 
+    /// The innermost of those that somebody has set as a quota.
+    pub fn set_around(&self, label: Option<QuotaId>) -> Option<QuotaId> {
+        match self.around(label).take_while(|quota| quota.is_only_for_trash).last() {
+            Some(outermost) => outermost.outer,
+            None => label,
+        }
+    }
+
     /// The innermost of those that has a trash, and what that keeps.
     pub fn trash_around(&self, label: Option<QuotaId>) -> Option<(QuotaId, Policy)> {
         self.around(label).find_map(|quota| Some((quota.id, quota.trash?)))

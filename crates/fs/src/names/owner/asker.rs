@@ -294,7 +294,8 @@ impl<'a> Asker<'a> {
         own.disown();
         let labels = [own.fields().handed_down(), self.access.description.quota()];
         fs.quotas.check_rename(moved.id, &moved.fields(), labels)?;
-        Ok((found == expected && !own.is_prepared()).then_some((own, key)))
+        // A file that gets another label does so in the one transaction that moves it, which only the owner can make.
+        Ok((found == expected && !own.is_prepared() && labels[0] == labels[1]).then_some((own, key)))
     }
 
     async fn check_removal(&self, file: &Exclusive) -> Result<()> {

@@ -139,3 +139,40 @@ fn a_removed_name_follows_its_directory_and_comes_back_though_the_file_has_anoth
         assert_eq!((find(fs, dir, "copy").await, fs.getattr(file).await.unwrap().links), (Some(file), 2));
     });
 }
+
+#[test]
+fn jobs_go_on_publishing_by_rename_across_the_edge_of_a_trash_but_not_of_a_quota() {
+    on_volume(256 * MIB, async |rig| {
+        let nodes = join_all((0..3).map(|_| rig.mount())).await;
+        let top = nodes[0].run(async |fs| show(fs, WEEK).await).await;
+        let publish = |(number, node): (usize, &Node)| {
+            node.run(async move |fs| {
+                let scratch = mkdir(fs, fs.root(), &number.to_string()).await;
+                for frame in 0..20 {
+                    let name = format!("{number}.{frame}").into_bytes();
+                    put(fs, scratch, "part", b"x").await.unwrap();
+                    fs.rename(scratch, b"part", top, &name, Rename::Replace).await.unwrap();
+                    let last_dir = if frame % 2 == 0 { top } else { scratch };
+                    fs.rename(top, &name, last_dir, &name, Rename::Replace).await.unwrap();
+                    fs.unlink(last_dir, &name).await.unwrap();
+                }
+            })
+        };
+        join_all(nodes.iter().enumerate().map(publish)).await;
+        let check = nodes[0].run(async move |fs| {
+            assert_eq!((listed(fs, &Root, "").await.len(), restore(fs, "show").await), (30, 30));
+            assert!(matches!(
+                fs.rename(fs.root(), b"0", top, b"dir", Rename::Replace).await,
+                Err(Error::OtherQuota)
+            ));
+            sleep(SWEPT).await;
+            fs.set_quota(top, Default::default()).await.unwrap();
+            assert_eq!(fs.report_quotas(top).await.unwrap()[0].files(), 30);
+            assert!(matches!(
+                fs.rename(top, b"0.0", fs.root(), b"out", Rename::Replace).await,
+                Err(Error::OtherQuota)
+            ));
+        });
+        check.await;
+    });
+}
