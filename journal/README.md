@@ -15,6 +15,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [read-gate](decisions/read-gate.md): fanotify holds up the reads that a silent node's kernel would answer by itself.
 - [slot-protocol](decisions/slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
 - [rejoining](decisions/rejoining.md): a mount that outlives its node: the model's rules, what a job is, and what keeps jobs from failing.
+- [file-handles](decisions/file-handles.md): node ids that lead to their files on every node, and what it took for ids to come back.
+- [gateways](decisions/gateways.md): NFS-Ganesha and Samba on a node that can die, listings while jobs publish, 32-bit programs and `updatedb`.
 - [early-fences](decisions/early-fences.md): a node that will rejoin states a short patience and lease, and more when it is late.
 - [crowds](decisions/crowds.md): a thousand nodes: unrest, witnesses, a clerk, one reset for all, and 2,048 slots.
 - [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.
@@ -174,7 +176,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [One unwritable sector locked the volume for good](bugs/an-unwritable-sector-locked-the-volume.md)
 - [`RWF_APPEND` overwrote another node's appends, or left a hole](bugs/append-by-flag-overwrote-appends.md)
 - [An append went by the size from before another node's truncate](bugs/append-went-by-an-old-size.md)
-- [A file handle is stale though its file exists](bugs/file-handles-do-not-last.md)
+- [A file handle was stale though its file existed](bugs/file-handles-do-not-last.md)
 - [Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back](bugs/fill-waits-for-a-truncate-that-waits-for-it.md)
 - [getcwd on a paused node shows a moved directory's old path](bugs/getcwd-on-a-paused-node-shows-the-old-path.md)
 - [A killed program's extension reached mappings and `splice` late](bugs/killed-extension-is-announced-late.md)

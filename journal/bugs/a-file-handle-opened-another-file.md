@@ -10,7 +10,7 @@ The kernel makes a handle of an inode's node id and generation. Every mount coun
 
 ## Fix
 
-A real mount goes on from a random 63-bit number after its root. Such a handle now gives `ESTALE`, which is [a bug of its own](file-handles-do-not-last.md).
+At first a mount went on from a random 63-bit number, so that such a handle gave `ESTALE`. Now it [opens its own file](file-handles-do-not-last.md).
 The root's id is fixed by the kernel, so its handle opens the root of any mount.
 
 ## Test

@@ -38,7 +38,7 @@ Most of those that do not apply need reflinks, a local block device, encryption,
 
 | Failure | Reason |
 |---|---|
-| 426, 467, 477, 756, 777 | `open_by_handle_at` of a file that the kernel has forgotten: [an open bug](../bugs/file-handles-do-not-last.md). Looking into it found [a worse one](../bugs/a-file-handle-opened-another-file.md). |
+| 426, 467, 477, 756, 777 | `open_by_handle_at` of a file that the kernel has forgotten: [since fixed](../bugs/file-handles-do-not-last.md). Looking into it found [a worse one](../bugs/a-file-handle-opened-another-file.md). |
 | 394, 531, 564 | They raise a hard resource limit, which the machine does not allow on any file system. On `faa38be` they were changed to stay within it (soft limits, and 19,000 files), and pass. |
 | 062 | Only on the machines that ran `206737f`, whose `awk` is not GNU's. With that one it passes on `31a40de`, in both modes. |
 | 504 | It looks for its `flock` in `/proc/locks`. The nodes keep those locks, and the kernel does not. The lock itself works. |

@@ -94,8 +94,9 @@ fn expect_success(client: Process) {
 
 fn share_the_volume(rig: &Rig, gateway: &Gateway) {
     for address in &gateway.addresses {
-        expect_success(start(rig, "sees_changes", address));
-        expect_success(start(rig, "works_on_a_scene", address));
+        for scenario in ["sees_changes", "works_on_a_scene", "lists_while_jobs_publish"] {
+            expect_success(start(rig, scenario, address));
+        }
     }
     expect_success(start(rig, "meets_locks", gateway.addresses.last().unwrap()));
 }

@@ -10,6 +10,7 @@ import random
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import Nfs, NfsLock, Smb, SmbLock
@@ -98,6 +99,32 @@ def works_on_a_scene():
     client.rmdir(f"{top}/final")
     assert client.sizes(top) == frames
     assert sorted(os.listdir(shot)) == sorted(frames)
+
+
+def lists_while_jobs_publish():
+    """Names go between the server's reading them and its looking at them. The listing must not fail for that."""
+    for number in range(10):
+        (shot / f"frame{number}").touch()
+    frames = set(os.listdir(shot))
+
+    def publish():
+        for number in range(300):
+            (shot / "part").touch()
+            (shot / "part").rename(shot / f"frame{number % 10}")
+            if number % 10 == 0:
+                (shot / "staging").mkdir()
+            elif number % 20 == 9:
+                (shot / "staging").rename(shot / f"v{number}")
+            elif number % 20 == 19:
+                (shot / "staging").rmdir()
+
+    with ThreadPoolExecutor() as pool:
+        job = pool.submit(publish)
+        while not job.done():
+            assert client.sizes(top).keys() >= frames
+        job.result()
+    assert client.sizes(top).keys() == set(os.listdir(shot))
+    assert fails(lambda: client.open(f"{top}/part")) and fails(lambda: client.sizes(f"{top}/staging"))
 
 
 def meets_locks():

@@ -75,7 +75,8 @@ impl Adapter {
         }
         self.cache.has_met_handles.set(true);
         let is_parent = request.take_name()? == "..";
-        let (inode, attr) = if is_parent { self.parent_of(id).await? } else { self.with_id(id).await? };
+        let (inode, attr) =
+            if is_parent { self.parent_of(id).await? } else { self.with_id(id, thread).await? };
         let attr = match inode.file.id.is_directory() {
             true => self.connect(&inode).await.inspect_err(|_| self.forget(inode.id, 1))?,
             false => attr,
@@ -86,13 +87,14 @@ impl Adapter {
     }
 
     /// The inode that has this very `id`, which is counted, and its file's attributes.
-    async fn with_id(&self, id: NodeId) -> Result<(Rc<Inode>, Attr), Errno> {
+    async fn with_id(&self, id: NodeId, thread: u32) -> Result<(Rc<Inode>, Attr), Errno> {
         loop {
             // The `FORGET` of its last inode may still be in the queue.
             self.cache.hear_backlog().await;
             let guess = self.file_of(id).or_else(|| self.exports.0.borrow().get(&id).copied());
             let attr = self.fs.find_by_node_id(id.0, guess).await.map_err(in_directory)?;
-            if self.is_deleted(&attr) || !may_stand_for(id, attr.file) {
+            let is_gone = self.is_deleted(&attr) && !self.served_listings.has_shown(thread, attr.file);
+            if is_gone || !may_stand_for(id, attr.file) {
                 return Err(GONE);
             }
             self.exports.remember(id, attr.file);
@@ -140,7 +142,8 @@ impl Adapter {
     /// Keeps a handle from opening a file without a name, whose inode the kernel still has. An `open` by a path must go on,
     /// since the file had that name during the call.
     pub(super) async fn refuse_handle_of_deleted(&self, file: FileId, thread: u32) -> Result<(), Errno> {
-        if !self.cache.kernel.is_opening_handle(thread).await {
+        if self.served_listings.has_shown(thread, file) || !self.cache.kernel.is_opening_handle(thread).await
+        {
             return Ok(());
         }
         // A last close does not wait for its `RELEASE`.

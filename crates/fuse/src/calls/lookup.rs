@@ -59,6 +59,8 @@ struct Choice {
     may_fetch: Option<bool>,
     /// The directory's moves meanwhile, which have found no inode to put right.
     missed: Vec<Place>,
+    /// Whether it has left this name already, for a place that is not known.
+    has_left: bool,
 }
 
 /// Where the inode in a reply comes from.
@@ -151,6 +153,7 @@ impl Adapter {
             Some(attr) => self.cache.tell_found(&inode, attr, thread).await,
         };
         self.cache.note_found(&inode, thread);
+        self.served_listings.note_found(thread, (parent.file.id, &name.1), entry.file);
         if entry.kind == FileKind::Directory {
             self.note_directory(&inode, origin, (parent, name), thread);
         }
@@ -176,6 +179,11 @@ impl Adapter {
             let heard = self.moves.heard();
             let found = match self.find(parent, name, &sender, need, obstacle).await {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
+                Err(Errno::NOENT) if self.is_exported() => {
+                    let listed = Box::pin(self.as_listed(parent.file.id, &name.1, sender.thread())).await;
+                    choice.has_left = true;
+                    Found { entry: listed.ok_or(Errno::NOENT)?, handle: None, doubts: None }
+                }
                 found => found?,
             };
             let file = found.entry.file;
@@ -237,7 +245,7 @@ impl Adapter {
         &self,
         name: &Name,
         found: &allmend_fs::Entry,
-        Choice { is_private, may_fetch, missed }: Choice,
+        Choice { is_private, may_fetch, missed, has_left }: Choice,
         request: &Request,
     ) -> (Rc<Inode>, Origin) {
         let offered = self.following.offer(request.header.thread, name, found.file);
@@ -258,6 +266,9 @@ impl Adapter {
             }
         };
         missed.into_iter().for_each(|place| self.check_place(place.dir, Some(place)));
+        if has_left {
+            self.check_place(found.file, None);
+        }
         chosen
     }
 

@@ -47,7 +47,7 @@ pub struct Care {
     /// See [`Precautions::confirms_names`].
     pub confirms_names: bool,
     /// Whether a file server uses the mount. A process that may have lost something is then killed, and the rest of its job
-    /// left alone. See also [`Precautions::confirms_open_files`].
+    /// left alone. See also [`Precautions::is_exported`].
     pub is_exported: bool,
 }
 
@@ -146,12 +146,7 @@ impl Link {
             .keep_tables(
                 tables,
                 jobs,
-                Precautions {
-                    confirm_within,
-                    confirms_names,
-                    confirms_open_files: is_exported,
-                    kernel_resends,
-                },
+                Precautions { confirm_within, confirms_names, is_exported, kernel_resends },
             )
             .await;
         Ok(())

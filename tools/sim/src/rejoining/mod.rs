@@ -120,7 +120,7 @@ impl Seat {
         let precautions = Precautions {
             confirm_within,
             confirms_names: one_in(2),
-            confirms_open_files: false,
+            is_exported: false,
             kernel_resends: true,
         };
         let (features, barred, is_served, is_upgraded, told_to_hand_over, rejoins) = Default::default();

@@ -94,8 +94,9 @@ pub struct Precautions {
     pub confirm_within: Duration,
     /// Whether every change but a write is durable before it returns.
     pub confirms_names: bool,
-    /// Whether that holds even for a file that is open for writing. A file server reports its creation, and does not close it.
-    pub confirms_open_files: bool,
+    /// Whether a file server uses the mount. It reports that a file is made or changed while it has that open, so no such
+    /// change is left for the close to make durable.
+    pub is_exported: bool,
     /// Whether the kernel can send the requests of an earlier process again, as it can from Linux 6.9.
     pub kernel_resends: bool,
 }
@@ -163,9 +164,9 @@ impl Adapter {
         self.succession.get().is_some_and(|it| it.jobs.is_any_barred() || it.has_barred_descriptors.get())
     }
 
-    /// Whether a change may be left for the close of a descriptor to make durable.
-    pub(super) fn relies_on_close(&self) -> bool {
-        self.succession.get().is_none_or(|it| !it.precautions.confirms_open_files)
+    /// See [`Precautions::is_exported`].
+    pub(super) fn is_exported(&self) -> bool {
+        self.succession.get().is_some_and(|it| it.precautions.is_exported)
     }
 
     /// Whether other threads may have requests and replies in hand. Only the kernel could tell a successor of those.
