@@ -95,6 +95,48 @@ fn top_and_the_log_say_who_waits_for_whom_while_a_node_is_paused() {
 }
 
 #[test]
+fn top_names_the_busiest_jobs_of_one_user_with_their_commands_and_files() {
+    let farm = Farm::new(2);
+    farm.shell(
+        "mkdir 0/assets; head -c 1M /dev/urandom >0/assets/wood.tx; cp 0/assets/wood.tx 0/assets/moss.tx",
+    );
+    let reader = "import os, sys\nf = os.open(sys.argv[1], 0)\nwhile True: os.pread(f, 4096, 0)";
+    let script = "while :; do dd if=$0 of=/dev/null bs=16k status=none; done";
+    let mut jobs = [("python3", reader, "assets/wood.tx"), ("sh", script, "assets/moss.tx")]
+        .into_iter()
+        .enumerate()
+        .map(|(node, (program, text, file))| {
+            (Command::new(program).args(["-c", text]).arg(farm.path(node, file)).spawn().unwrap(), node, file)
+        })
+        .collect::<Vec<_>>();
+    // The script itself makes no call on the volume.
+    for (child, node, file) in &jobs {
+        let job = wait_for("the job to show with its command", || {
+            let is_it =
+                |job: &&Value| job["pid"] == child.id() && job["command"].as_str().unwrap().ends_with(file);
+            top(&farm)["jobs"].as_array().unwrap().iter().find(is_it).cloned()
+        });
+        assert!(job["name"] == format!("node{node}") && job["uid"] == 0, "{job:#}");
+        assert_eq!(job["files"][0]["path"], format!("/{file}"), "{job:#}");
+        assert!(job["files"][0]["bytes_per_second"].as_f64() > Some(0.0), "{job:#}");
+    }
+    let text = wait_for("the text", || {
+        Some(farm.must(["top", &farm.url()])).filter(|it| it.contains("sh -c while"))
+    });
+    assert!(
+        text.contains("/assets/moss.tx") && text.lines().all(|line| line.chars().count() <= 78),
+        "{text}"
+    );
+    println!("{text}");
+    for (child, ..) in &mut jobs {
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+    wait_until("the jobs to go", || top(&farm)["jobs"] == json!([]));
+    farm.finish();
+}
+
+#[test]
 fn top_and_status_take_a_mount_point_and_show_space_latency_users_and_the_dead() {
     let farm = Farm::new(3);
     let mount = farm.path(0, "").display().to_string();

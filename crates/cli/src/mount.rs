@@ -347,7 +347,7 @@ impl Args {
         link: Option<Rc<Link>>,
     ) -> Result<()> {
         let dir = self.dir.display();
-        let reporter = Reporter::start(fs, session.stats_reader());
+        let reporter = Reporter::start(fs, session.stats_reader(), session.jobs_reader());
         if let Some(listener) = metrics {
             tracing::info!("serving metrics at http://{}/metrics", listener.local_addr());
             reporter.serve_metrics(listener);

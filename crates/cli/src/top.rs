@@ -15,13 +15,16 @@ use crate::process::{print, quit_signal, raise_file_limit};
 const INTERVAL_MIN: Duration = Duration::from_millis(500);
 const DISK_PATIENCE: Duration = Duration::from_secs(5);
 
-/// Watch the nodes, the busiest users, the hottest locks and who waits
+/// Watch the nodes, the busiest users and jobs, the hottest locks and who waits
 ///
 /// It finds the nodes from the disk and asks each at its ordinary port, so it works from any machine that
 /// reaches both. It takes no slot and no lock. The arrow keys scroll, and q quits.
 ///
 /// CALLS counts what the kernel could not answer from its caches, and 99% of those took no longer than P99.
 /// JRNL is how full the journal is. A node that has died is listed for an hour, or until it is back.
+///
+/// A job is a process, with its node, its command and the files that it asks most of. Children that have ended count
+/// for it, and a call that names a file counts for the directory.
 ///
 /// A hot lock either moves between nodes
 /// (HANDOFFS), or is a directory's and stays with one node, to which the others turn (ASKS). A path is the
@@ -39,7 +42,7 @@ pub struct Args {
     /// Print one picture as text, and exit. This is the default unless the output is a terminal.
     #[arg(long)]
     once: bool,
-    /// Print one picture as JSON, with volume, trouble, capacity, nodes, gone, users, hot and waits, and exit.
+    /// Print one picture as JSON, with volume, trouble, capacity, nodes, gone, users, jobs, hot and waits, and exit.
     #[arg(long)]
     json: bool,
 }

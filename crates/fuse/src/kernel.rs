@@ -111,6 +111,16 @@ pub trait Kernel {
     /// `None` if they cannot be learned.
     fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials>;
 
+    /// The process to which `thread` belongs, unless that has gone or is hidden. The look waits for nothing.
+    fn program_of(&self, _thread: u32) -> Option<Program> {
+        None
+    }
+
+    /// The start of the command line of `process`.
+    fn command_of(&self, _process: u32) -> LocalBoxFuture<'static, Option<String>> {
+        Box::pin(async { None })
+    }
+
     /// Ready once `thread` has acted on the replies that it has been sent so far. Never, if that cannot be told.
     fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()>;
 
@@ -339,6 +349,16 @@ pub struct Rights {
     pub mode: u32,
     pub uid: u32,
     pub gid: u32,
+}
+
+/// A process, as an administrator is shown it.
+#[derive(Clone, Debug, Default)]
+#[allow(missing_docs, reason = "as in `ps`")]
+pub struct Program {
+    pub process: u32,
+    pub parent: u32,
+    pub uid: u32,
+    pub name: String,
 }
 
 /// What a thread is doing.

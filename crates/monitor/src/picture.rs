@@ -10,12 +10,16 @@ use serde_json::Value;
 
 use crate::Capacity;
 use crate::latency::Latencies;
-use crate::report::{Hot, Report, Waiting};
+use crate::report::{Hot, Job, Report, Waiting};
 
 /// How long a node that has died, and has not come back, is still missed.
 const MISSED_FOR: Duration = Duration::from_secs(3600);
 
 const USERS_MAX: usize = 10;
+const JOBS_MAX: usize = 20;
+
+/// Moving this much costs a node about as much as one more call.
+const BYTES_OF_A_CALL: f64 = 65536.0;
 
 /// What one round found of one node.
 pub(crate) struct Sighting {
@@ -39,6 +43,8 @@ pub struct Picture {
     pub(crate) capacity: Option<Capacity>,
     /// The busiest first.
     pub(crate) users: Vec<User>,
+    /// The busiest first.
+    pub(crate) jobs: Vec<Job>,
     /// The hottest first.
     pub(crate) hot: Vec<Hot>,
     /// The longest first.
@@ -140,6 +146,7 @@ impl Picture {
             gone: Vec::new(),
             capacity: None,
             users: User::busiest(sightings),
+            jobs: Job::busiest(sightings),
             hot,
             waits,
         }
@@ -190,6 +197,20 @@ impl User {
         users.sort_by(|left, right| right.calls_per_second.total_cmp(&left.calls_per_second));
         users.truncate(USERS_MAX);
         users
+    }
+}
+
+impl Job {
+    fn busiest(sightings: &[Sighting]) -> Vec<Self> {
+        let mut jobs = Vec::new();
+        for Sighting { name, report, .. } in sightings {
+            let theirs = report.iter().flat_map(|report| report.jobs.clone());
+            jobs.extend(theirs.map(|job| Self { name: name.clone(), ..job }));
+        }
+        let load = |job: &Self| job.calls_per_second + job.bytes_per_second / BYTES_OF_A_CALL;
+        jobs.sort_by(|left, right| load(right).total_cmp(&load(left)));
+        jobs.truncate(JOBS_MAX);
+        jobs
     }
 }
 

@@ -11,6 +11,7 @@ use allmend_env::net::Listener;
 use allmend_env::{Instant, now};
 use allmend_fs::{Fs, Lock, QuotaReport};
 use futures::FutureExt;
+use futures::future::{LocalBoxFuture, Shared};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -36,7 +37,32 @@ pub(crate) struct Report {
     /// The longest first.
     pub waits: Vec<Waiting>,
     pub hot: Vec<Hot>,
+    pub jobs: Vec<Job>,
 }
+
+/// What one process asks of its node, with those of its children that have ended.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Job {
+    /// The node's. The watcher fills it in.
+    pub name: String,
+    pub pid: u32,
+    pub uid: u32,
+    pub command: String,
+    pub calls_per_second: f64,
+    pub bytes_per_second: f64,
+    /// The busiest first. A call that names a file counts for its directory.
+    pub files: Vec<BusyFile>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct BusyFile {
+    pub path: String,
+    pub calls_per_second: f64,
+    pub bytes_per_second: f64,
+}
+
+type Jobs = LocalBoxFuture<'static, Value>;
 
 /// What a lock covers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,20 +97,26 @@ pub(crate) struct Hot {
 pub struct Reporter {
     fs: Weak<Fs>,
     stats: Box<dyn Fn() -> Value>,
+    take_jobs: Box<dyn Fn() -> Jobs>,
     mounted: Instant,
-    /// When the last window ended, and what was hot in it.
-    heat: RefCell<(Instant, Vec<Hot>)>,
+    /// When the last window ended, and what was hot and busy in it.
+    heat: RefCell<(Instant, Vec<Hot>, Shared<Jobs>)>,
     capacity: Rc<Polled<Option<Capacity>>>,
     quotas: Rc<Polled<Vec<QuotaReport>>>,
 }
 
 impl Reporter {
-    /// Starts to answer `allmend top`. `stats` gives the counters of every layer.
-    pub fn start(fs: &Rc<Fs>, stats: impl Fn() -> Value + 'static) -> Rc<Self> {
-        let heat = RefCell::new((now(), Vec::new()));
+    /// Starts to answer `allmend top`. `stats` gives the counters of every layer, and `take_jobs` the busiest since its last call.
+    pub fn start(
+        fs: &Rc<Fs>,
+        stats: impl Fn() -> Value + 'static,
+        take_jobs: impl Fn() -> Jobs + 'static,
+    ) -> Rc<Self> {
+        let heat = RefCell::new((now(), Vec::new(), std::future::ready(Value::Null).boxed_local().shared()));
         let reporter = Rc::new(Self {
             fs: Rc::downgrade(fs),
             stats: Box::new(stats),
+            take_jobs: Box::new(take_jobs),
             mounted: now(),
             heat,
             capacity: Polled::new(CAPACITY_LIFE),
@@ -93,7 +125,11 @@ impl Reporter {
         let this = reporter.clone();
         fs.cluster().serve_visitors(REPORT, move |_| {
             let report = this.fs.upgrade().map(|fs| this.report(&fs));
-            std::future::ready(json!(report).to_string().into()).boxed_local()
+            let jobs = this.heat.borrow().2.clone();
+            Box::pin(async move {
+                let jobs = serde_json::from_value(jobs.await).unwrap_or_default();
+                json!(report.map(|report| Report { jobs, ..report })).to_string().into()
+            })
         });
         reporter
     }
@@ -127,7 +163,7 @@ impl Reporter {
                 stalled: wait.stalled,
             })
         });
-        Report { stats: self.stats(fs), waits: waits.collect(), hot: self.hot(fs) }
+        Report { stats: self.stats(fs), waits: waits.collect(), hot: self.hot(fs), jobs: Vec::new() }
     }
 
     fn stats(&self, fs: &Fs) -> Value {
@@ -153,7 +189,7 @@ impl Reporter {
     }
 
     fn hot(&self, fs: &Fs) -> Vec<Hot> {
-        let (ended, hot) = &mut *self.heat.borrow_mut();
+        let (ended, hot, jobs) = &mut *self.heat.borrow_mut();
         if ended.elapsed() >= WINDOW_MIN {
             let seconds = std::mem::replace(ended, now()).elapsed().as_secs_f64();
             let handed_on = fs.locks().take_hottest().into_iter();
@@ -166,7 +202,7 @@ impl Reporter {
                 handoffs_per_second: handoffs as f64 / seconds,
                 asks_per_second: asks as f64 / seconds,
             });
-            *hot = rates.collect();
+            (*hot, *jobs) = (rates.collect(), (self.take_jobs)().shared());
         }
         hot.clone()
     }

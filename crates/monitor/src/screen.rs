@@ -12,10 +12,11 @@ use tokio::sync::mpsc;
 
 use crate::Picture;
 use crate::picture::{Gone, Load, Node, User, Wait};
-use crate::report::{Hot, Subject};
+use crate::report::{Hot, Job, Subject};
 
 /// On a terminal, the other tables leave the rest of the height to the nodes.
 const LOCK_ROWS_MAX: usize = 8;
+const USERS_FROM_HEIGHT: u16 = 40;
 /// What 80 leave within a border.
 const COLUMNS: usize = 78;
 const NAME_COLUMNS: usize = 10;
@@ -36,7 +37,9 @@ struct Row {
 /// The whole picture, with no row left out.
 pub fn as_text(picture: &Picture) -> String {
     let mut lines = summary(picture).to_vec();
-    for Table { title, heading, rows } in tables(picture).into_iter().filter(|table| !table.rows.is_empty()) {
+    for Table { title, heading, rows } in
+        tables(picture, usize::MAX).into_iter().filter(|table| !table.rows.is_empty())
+    {
         lines.extend([String::new(), title.to_owned(), heading]);
         lines.extend(rows.into_iter().map(|row| row.text));
     }
@@ -86,15 +89,19 @@ impl Drop for Screen {
 }
 
 fn draw(frame: &mut Frame, picture: &Picture, first_node: usize) {
-    let [mut nodes, users, hot, waits] = tables(picture);
+    let [mut nodes, users, jobs, hot, waits] = tables(picture, 2);
     nodes.rows.drain(..first_node);
     let rows_max = LOCK_ROWS_MAX.min(usize::from(frame.area().height) / 10);
     let height = |table: &Table| Constraint::Length(table.rows.len().min(rows_max) as u16 + 3);
-    let heights = [Constraint::Length(2), Constraint::Fill(1), height(&users), height(&hot), height(&waits)];
-    let [top, areas @ ..] = Layout::vertical(heights).areas::<5>(frame.area());
+    // On a short terminal, the jobs say more than their users.
+    let of_users =
+        if frame.area().height < USERS_FROM_HEIGHT { Constraint::Length(0) } else { height(&users) };
+    let heights =
+        [Constraint::Length(2), Constraint::Fill(1), of_users, height(&jobs), height(&hot), height(&waits)];
+    let [top, areas @ ..] = Layout::vertical(heights).areas::<6>(frame.area());
     let lines = summary(picture).map(|text| line(text, picture.trouble.is_some()).bold());
     frame.render_widget(Paragraph::new(lines.to_vec()), top);
-    for (Table { title, heading, rows }, area) in [nodes, users, hot, waits].into_iter().zip(areas) {
+    for (Table { title, heading, rows }, area) in [nodes, users, jobs, hot, waits].into_iter().zip(areas) {
         let rows = rows.into_iter().map(|row| line(row.text, row.is_alarming));
         let lines: Vec<_> = [Line::from(heading).bold()].into_iter().chain(rows).collect();
         frame.render_widget(Paragraph::new(lines).block(Block::bordered().title(title)), area);
@@ -121,7 +128,7 @@ fn summary(Picture { volume, trouble, nodes, gone, capacity, .. }: &Picture) -> 
     [load, format!("volume {volume:.8}: {state}")]
 }
 
-fn tables(Picture { nodes, gone, users, hot, waits, .. }: &Picture) -> [Table; 4] {
+fn tables(Picture { nodes, gone, users, jobs, hot, waits, .. }: &Picture, job_rows_max: usize) -> [Table; 5] {
     [
         Table {
             title: "Nodes",
@@ -135,6 +142,14 @@ fn tables(Picture { nodes, gone, users, hot, waits, .. }: &Picture) -> [Table; 4
             title: "Busiest users",
             heading: "       UID CALLS/s    MB/s".to_owned(),
             rows: users.iter().map(user_row).collect(),
+        },
+        Table {
+            title: "Busiest jobs",
+            heading: format!(
+                "{:NAME_COLUMNS$}     PID CALLS/s    MB/s  COMMAND, AND ITS BUSIEST FILES",
+                "NAME"
+            ),
+            rows: jobs.iter().flat_map(|job| job_rows(job).take(job_rows_max)).collect(),
         },
         Table {
             title: "Hottest locks",
@@ -191,6 +206,29 @@ fn user_row(User { uid, calls_per_second, bytes_per_second }: &User) -> Row {
         text: format!("{uid:10} {calls_per_second:7.0} {:7.1}", bytes_per_second / 1e6),
         is_alarming: false,
     }
+}
+
+/// The start of a command says most, and the end of a path.
+fn job_rows(job: &Job) -> impl Iterator<Item = Row> {
+    let rates = |calls: f64, bytes: f64| format!("{calls:7.0} {:7.1}  ", bytes / 1e6);
+    let start = format!(
+        "{} {:7} {}",
+        name_cell(&job.name),
+        job.pid,
+        rates(job.calls_per_second, job.bytes_per_second)
+    );
+    let indent = start.chars().count();
+    let room = COLUMNS.saturating_sub(indent);
+    let directory = job.command.split(' ').next().and_then(|program| program.rfind('/'));
+    let command = String::from_iter(job.command[directory.map_or(0, |end| end + 1)..].chars().take(room));
+    let files = job.files.iter().map(move |file| {
+        format!(
+            "{:>indent$}{}",
+            rates(file.calls_per_second, file.bytes_per_second),
+            end_of(&file.path, room)
+        )
+    });
+    [start + &end_of(&command, room)].into_iter().chain(files).map(|text| Row { text, is_alarming: false })
 }
 
 fn hot_row(hot: &Hot) -> Row {

@@ -173,6 +173,17 @@ impl Session {
         move || adapter.upgrade().map(|adapter| adapter.stats_with_users()).unwrap_or_default()
     }
 
+    /// A way to [`Adapter::take_busiest_jobs`].
+    pub fn jobs_reader(
+        &self,
+    ) -> impl Fn() -> futures::future::LocalBoxFuture<'static, serde_json::Value> + use<> {
+        let adapter = Rc::downgrade(&self.adapter);
+        move || match adapter.upgrade() {
+            Some(adapter) => Box::pin(async move { adapter.take_busiest_jobs().await }),
+            None => Box::pin(async { serde_json::Value::Null }),
+        }
+    }
+
     /// Answers requests until the file system is unmounted, `quit` is ready, or the node stops.
     pub async fn serve(self, quit: impl Future<Output = ()>) -> Ending {
         let Self { adapter, device, mountpoint, mut requests, watchdog, link, is_inherited } = self;

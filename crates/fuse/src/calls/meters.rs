@@ -6,6 +6,7 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
 
+use super::busiest::Demand;
 use crate::protocol::abi::Opcode;
 
 /// The upper bounds of a histogram's buckets. One more takes all that is longer.
@@ -27,12 +28,6 @@ struct Histogram {
     sum: Duration,
 }
 
-#[derive(Default)]
-struct Demand {
-    calls: u64,
-    bytes: u64,
-}
-
 impl Meters {
     /// Counts a request of user `uid` that has been answered, and that read or wrote `bytes`.
     pub fn count(&self, opcode: Opcode, took: Duration, uid: u32, bytes: u32) {
@@ -45,18 +40,16 @@ impl Meters {
         if matches!(opcode, Opcode::Release | Opcode::Releasedir) {
             return;
         }
-        self.count_demand(uid, 1, bytes.into());
+        self.count_demand(uid, Demand { calls: 1, bytes: bytes.into() });
     }
 
     /// Counts requests of user `uid` without their times.
-    pub fn count_demand(&self, uid: u32, calls: u64, bytes: u64) {
+    pub fn count_demand(&self, uid: u32, demand: Demand) {
         let mut users = self.users.borrow_mut();
         if users.len() > USERS_MAX {
             users.clear();
         }
-        let demand = users.entry(uid).or_default();
-        demand.calls += calls;
-        demand.bytes += bytes;
+        *users.entry(uid).or_default() += demand;
     }
 
     /// The buckets' bounds, and for each kind of request that has been seen, how many fell in each bucket.

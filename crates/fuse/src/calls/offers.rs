@@ -18,24 +18,29 @@ use rustc_hash::FxHashMap;
 use zerocopy::FromBytes;
 
 use super::Adapter;
+use super::busiest::Demand;
 use super::handles::OpenFile;
 use super::leaving::Stage;
-use crate::protocol::abi::{InHeader, Opcode, TRANSFER_LOCK_OWNER, TransferIn};
+use crate::protocol::abi::{InHeader, NodeId, Opcode, TRANSFER_LOCK_OWNER, TransferIn};
+
+const TALLIED_MAX: usize = 4096;
 
 /// What the adapter shares with the threads that answer cached reads.
 #[derive(Default)]
 pub struct Offers {
     are_wanted: AtomicBool,
+    are_watched: AtomicBool,
     lease_end_nanos: AtomicU64,
     /// By the kernel's number for the descriptor.
     readers: RwLock<FxHashMap<u64, CachedReader>>,
     tallies: [Tally; Self::THREADS_MAX],
 }
 
-/// By user, the reads that one thread has answered and their bytes. It has a cache line to itself.
+/// The reads that one thread has answered, by user, and by caller and inode too while jobs are watched.
+/// It has a cache line to itself.
 #[derive(Default)]
 #[repr(align(64))]
-struct Tally(Mutex<FxHashMap<u32, (u64, u64)>>);
+struct Tally(Mutex<FxHashMap<(u32, u32, u64), Demand>>);
 
 /// Withdraws a descriptor's offer when it is dropped.
 pub struct Offer(Arc<Offers>, u64);
@@ -59,6 +64,13 @@ impl Offers {
         self.are_wanted.store(are_wanted, Relaxed);
     }
 
+    pub(super) fn watch(&self, are_watched: bool) {
+        // Every request comes here, and a store would take the cache line from the responders.
+        if self.are_watched.load(Relaxed) != are_watched {
+            self.are_watched.store(are_watched, Relaxed);
+        }
+    }
+
     /// The answer to `request`, unless the adapter must have it. `thread` counts from zero.
     pub fn answer(&self, thread: usize, request: &[u8]) -> Option<Vec<Bytes>> {
         let (header, arguments) = InHeader::read_from_prefix(request).ok()?;
@@ -73,8 +85,9 @@ impl Offers {
         }
         let pieces = self.readers.read().ok()?.get(&read.handle)?.read(read.offset, read.size as usize)?;
         let mut tally = self.tallies[thread].0.lock().expect("a panic stops the node");
-        let (calls, bytes) = tally.entry(header.uid).or_default();
-        (*calls, *bytes) = (*calls + 1, *bytes + u64::from(read.size));
+        let is_watched = self.are_watched.load(Relaxed) && tally.len() < TALLIED_MAX;
+        let key = if is_watched { (header.uid, header.thread, header.node) } else { (header.uid, 0, 0) };
+        *tally.entry(key).or_default() += Demand { calls: 1, bytes: read.size.into() };
         Some(pieces)
     }
 
@@ -117,10 +130,13 @@ impl Adapter {
     /// Adds what other threads have answered to the counters.
     pub(super) fn count_answers_from_offers(&self) {
         for Tally(tally) in &self.offers.tallies {
-            for (uid, (calls, bytes)) in std::mem::take(&mut *tally.lock().expect("a panic stops the node")) {
-                self.counts[Opcode::Read as usize].update(|count| count + calls);
-                self.reads_from_offers.update(|count| count + calls);
-                self.meters.count_demand(uid, calls, bytes);
+            for ((uid, thread, inode), demand) in
+                std::mem::take(&mut *tally.lock().expect("a panic stops the node"))
+            {
+                self.counts[Opcode::Read as usize].update(|count| count + demand.calls);
+                self.reads_from_offers.update(|count| count + demand.calls);
+                self.meters.count_demand(uid, demand);
+                self.count_for_job(thread, NodeId(inode), demand);
             }
         }
     }

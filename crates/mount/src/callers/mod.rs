@@ -6,6 +6,7 @@ pub mod dialects;
 mod kept;
 pub mod priority;
 pub mod procfs;
+pub mod programs;
 pub mod purposes;
 pub mod submissions;
 pub mod syscall;

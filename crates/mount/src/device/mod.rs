@@ -265,6 +265,15 @@ impl Kernel for Device {
         look.map(|purpose| purpose.unwrap_or(Purpose::Unknown)).boxed_local()
     }
 
+    fn program_of(&self, thread: u32) -> Option<allmend_fuse::Program> {
+        crate::callers::programs::program_of(thread)
+    }
+
+    fn command_of(&self, process: u32) -> LocalBoxFuture<'static, Option<String>> {
+        let look = spawn_blocking(move || crate::callers::programs::command_of(process));
+        look.map(Result::unwrap_or_default).boxed_local()
+    }
+
     fn is_changing_owner(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         let look = spawn_blocking(move || purposes::is_changing_owner(thread));
         look.map(Result::unwrap_or_default).boxed_local()
