@@ -51,6 +51,8 @@ pub enum Feature {
     Racks,
     /// A heartbeat may state how soon its writer is to be fenced, and report on a sample of the members in a survey.
     EarlyFences,
+    /// Inodes may have [`FileFlags`](crate::inode::FileFlags), which every node then enforces.
+    FileFlags,
     /// Inodes may be labelled with a [quota](crate::quota), which every node then counts.
     Quotas,
     /// Files have [checksums](crate::sums) of their data, which every node then keeps right.
@@ -81,6 +83,7 @@ impl Feature {
         Self::RetiredBlocks,
         Self::EarlyFences,
         Self::Racks,
+        Self::FileFlags,
         Self::Quotas,
         Self::Checksums,
         Self::Trash,
@@ -123,6 +126,9 @@ impl Feature {
                 10,
                 "a silent node or rack holds up no file that it never touched; fewer calls ask every node",
             ),
+            Self::FileFlags => {
+                ("file-flags", 19, 11, "`chattr` can make files and directories immutable or append-only")
+            }
             Self::EarlyFences => (
                 "early-fences",
                 12,

@@ -136,7 +136,37 @@ pub enum Flag {
     Restored = 1 << 18,
 }
 
+bitflags::bitflags! {
+    /// What `chattr` sets. They share a word with each [`Flag`], and take [`Feature::FileFlags`](crate::Feature).
+    #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+    pub struct FileFlags: u32 {
+        /// Nothing of it may change, nor its names.
+        const IMMUTABLE = 1 << 11;
+        /// The same, but bytes or entries may be added.
+        const APPEND_ONLY = 1 << 12;
+        /// Backups are asked to skip it.
+        const NO_DUMP = 1 << 13;
+        /// Reads do not move its time of access, which holds for every file.
+        const NO_ACCESS_TIME = 1 << 14;
+    }
+}
+
+impl FileFlags {
+    /// Those that forbid something.
+    pub const PROTECTING: Self = Self::IMMUTABLE.union(Self::APPEND_ONLY);
+}
+
 impl Inode {
+    /// Those that `chattr` has set.
+    pub fn file_flags(&self) -> FileFlags {
+        FileFlags::from_bits_truncate(self.flags.get())
+    }
+
+    /// Sets these, and clears the others.
+    pub fn set_file_flags(&mut self, flags: FileFlags) {
+        self.flags = (self.flags.get() & !FileFlags::all().bits() | flags.bits()).into();
+    }
+
     /// Whether `flag` is set.
     pub fn has(&self, flag: Flag) -> bool {
         self.flags.get() & flag as u32 != 0

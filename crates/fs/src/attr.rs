@@ -3,7 +3,7 @@
 use allmend_cluster::Channel;
 use allmend_format::FileId;
 use allmend_format::inode::Inode as Fields;
-use allmend_format::inode::{Flag, PERMISSION_BITS};
+use allmend_format::inode::{FileFlags, Flag, PERMISSION_BITS};
 use futures::future::{OptionFuture, join};
 use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
@@ -193,6 +193,8 @@ impl SetAttr {
     /// The change as `caller` may make it to a file that has the permissions `old`, with the set-ID bits that it
     /// costs. The rules are those of `setattr_prepare` and `notify_change`.
     fn as_allowed(mut self, old: &Permissions, caller: &dyn Caller) -> Result<Self> {
+        let only_touches = self.is_touch && self.size.is_none();
+        old.expect_none_of(if only_touches { FileFlags::IMMUTABLE } else { FileFlags::PROTECTING })?;
         let is_owner = caller.uid() == old.uid;
         let may_give = self.uid.is_none_or(|uid| is_owner && uid == old.uid)
             && self

@@ -30,6 +30,7 @@ mod data;
 mod durability;
 mod error;
 mod export;
+mod flags;
 mod freed;
 mod handoff;
 mod inode;
@@ -70,7 +71,7 @@ pub use admin::{
     order_growth,
 };
 pub use advisory::{Bequest, Claim, LOCKS_PER_USER_MAX, Locker, TRUST_TIME};
-pub use allmend_format::inode::{FileKind, Time};
+pub use allmend_format::inode::{FileFlags, FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
 pub use data::{CachedReader, Growth, Handle, Presence, joined};
@@ -83,7 +84,9 @@ pub use keys::Lock;
 pub use mkfs::{find_occupant, mkfs, mkfs_for, read_either_place, read_superblock};
 pub use mount::Config;
 pub use names::{LINKS_MAX, NewName, Place};
-pub use permissions::{ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, User, WRITE};
+pub use permissions::{
+    ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, TO_APPEND, User, WRITE,
+};
 pub use silent::PagesPin;
 pub use space::Unmapping;
 pub use space::read_usage;

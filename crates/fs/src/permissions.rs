@@ -5,6 +5,7 @@
 //! caller counts against it.
 
 use allmend_format::FileId;
+use allmend_format::inode::{FileFlags, Inode as Fields};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,8 @@ pub const READ: u32 = 4;
 pub const WRITE: u32 = 2;
 /// The right to run a file or to search a directory.
 pub const EXECUTE: u32 = 1;
+/// Beside [`WRITE`], says of an open that it is only to append.
+pub const TO_APPEND: u32 = 8;
 
 /// Stands for the group of a file where that does not matter.
 pub const ANY_GROUP: u32 = u32::MAX;
@@ -55,6 +58,7 @@ pub enum Capability {
     Fsetid = 4,
     SysAdmin = 21,
     Setfcap = 31,
+    LinuxImmutable = 9,
 }
 
 /// A caller with every capability.
@@ -99,17 +103,70 @@ impl Caller for User {
 /// All that decides who may use one file.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[allow(missing_docs, reason = "as in `struct stat`")]
+#[serde(from = "Sent", into = "Sent")]
 pub struct Permissions {
     pub mode: u32,
     pub uid: u32,
     pub gid: u32,
     /// The access ACL, if it says more than the mode.
     pub acl: Option<Bytes>,
+    pub flags: FileFlags,
+}
+
+/// [`Permissions`] between nodes. The flags lie above the mode, so a file that has none is sent as older nodes expect.
+type Sent = (u32, u32, u32, Option<Bytes>);
+
+impl From<Permissions> for Sent {
+    fn from(Permissions { mode, uid, gid, acl, flags }: Permissions) -> Self {
+        (mode | flags.bits() << 16, uid, gid, acl)
+    }
+}
+
+impl From<Sent> for Permissions {
+    fn from((mode, uid, gid, acl): Sent) -> Self {
+        Self { mode: mode & 0xffff, uid, gid, acl, flags: FileFlags::from_bits_truncate(mode >> 16) }
+    }
 }
 
 impl Permissions {
+    pub(crate) fn new(fields: &Fields, acl: Option<Bytes>) -> Self {
+        Self {
+            mode: fields.mode.get(),
+            uid: fields.uid.get(),
+            gid: fields.gid.get(),
+            acl,
+            flags: fields.file_flags(),
+        }
+    }
+
+    /// Fails if the file has any of these `flags`. They bind every caller.
+    pub(crate) fn expect_none_of(&self, flags: FileFlags) -> Result<()> {
+        if self.flags.intersects(flags) { Err(Error::NotPermitted) } else { Ok(()) }
+    }
+
+    /// Fails unless `caller` may give the file these `flags` (`fileattr_set_prepare`).
+    pub(crate) fn check_new_flags(&self, caller: &dyn Caller, flags: FileFlags) -> Result<()> {
+        self.check_owner(caller)?;
+        let is_allowed = !(self.flags ^ flags).intersects(FileFlags::PROTECTING)
+            || caller.is_capable(Capability::LinuxImmutable, NO_USER, ANY_GROUP);
+        if is_allowed { Ok(()) } else { Err(Error::NotPermitted) }
+    }
+
+    /// [`Self::check`] for an open, whose `rights` may have [`TO_APPEND`].
+    pub(crate) fn check_open(&self, caller: &dyn Caller, rights: u32) -> Result<()> {
+        self.check(caller, rights & !TO_APPEND)?;
+        if rights & (WRITE | TO_APPEND) == WRITE {
+            self.expect_none_of(FileFlags::APPEND_ONLY)
+        } else {
+            Ok(())
+        }
+    }
+
     /// Fails unless `caller` has all the `rights`, which are made of [`READ`], [`WRITE`] and [`EXECUTE`].
     pub fn check(&self, caller: &dyn Caller, rights: u32) -> Result<()> {
+        if rights & WRITE != 0 {
+            self.expect_none_of(FileFlags::IMMUTABLE)?;
+        }
         let is_directory = self.mode & libc::S_IFMT == libc::S_IFDIR;
         let only_looks = if is_directory { rights & WRITE == 0 } else { rights == READ };
         let is_runnable = is_directory || rights & EXECUTE == 0 || self.mode & 0o111 != 0;
@@ -141,6 +198,8 @@ impl Permissions {
     /// Fails unless `caller` may take a name of `victim` out of this directory.
     pub fn check_removal(&self, caller: &dyn Caller, victim: &Permissions) -> Result<()> {
         self.check_change(caller)?;
+        self.expect_none_of(FileFlags::APPEND_ONLY)?;
+        victim.expect_none_of(FileFlags::PROTECTING)?;
         if self.is_sticky() && caller.uid() != self.uid {
             victim.check_owner_strictly(caller)
         } else {
@@ -151,6 +210,7 @@ impl Permissions {
     /// Fails unless `caller` may give the file another name. This is Linux's `protected_hardlinks`: nobody can
     /// keep a file of somebody else's alive that he could not have read and written.
     pub fn check_link(&self, caller: &dyn Caller) -> Result<()> {
+        self.expect_none_of(FileFlags::PROTECTING)?;
         let is_plain = self.mode & libc::S_IFMT == libc::S_IFREG
             && self.mode & libc::S_ISUID == 0
             && !self.is_set_gid_program();
@@ -229,7 +289,7 @@ impl Inode {
     /// The file's permissions, if its ACL has been read since it last changed.
     pub fn known_permissions(&self) -> Option<Permissions> {
         let (fields, acl) = (self.fields(), self.acl.borrow().clone()?);
-        Some(Permissions { mode: fields.mode.get(), uid: fields.uid.get(), gid: fields.gid.get(), acl })
+        Some(Permissions::new(&fields, acl))
     }
 }
 
@@ -270,7 +330,7 @@ mod tests {
     }
 
     fn file(mode: u32) -> Permissions {
-        Permissions { mode: libc::S_IFREG | mode, uid: OWNER.uid, gid: MEMBER.gid, acl: None }
+        (libc::S_IFREG | mode, OWNER.uid, MEMBER.gid, None).into()
     }
 
     #[test]

@@ -181,6 +181,7 @@ impl Fs {
         self.with_space(async |space| {
             let (locked, _access) = self.exclusive_access(file).await?;
             let old = locked.permissions(self).await?;
+            old.expect_none_of(crate::FileFlags::PROTECTING)?;
             let is_sticky_directory = file.is_directory() && old.is_sticky();
             if matches!(name, acl::ACCESS | acl::DEFAULT)
                 || name.starts_with(USER_PREFIX) && is_sticky_directory

@@ -138,7 +138,7 @@ impl Fs {
         }
         let (opened, may_be_running) = restart_if_void(async || {
             let locked = self.shared(file).await?;
-            locked.permissions(self).await?.check(caller, rights)?;
+            locked.permissions(self).await?.check_open(caller, rights)?;
             if rights == crate::EXECUTE && !locked.lacks_writers.get() {
                 Box::pin(self.expect_no_writer(&locked)).await?;
             }

@@ -51,6 +51,7 @@ impl Fs {
         while let Some(start) = from {
             let step = async |space: &Reservation| {
                 let locked = self.growable(handle.file(), space).await?;
+                locked.expect_changeable(matches!(allocate, Allocate::Reserve { .. }))?;
                 self.write_back(&locked).await?;
                 self.settle_sums(&locked).await;
                 self.drop_privileges(&locked, caller, space).await?;

@@ -66,6 +66,7 @@ impl Fs {
             if data.is_empty() {
                 return Ok((offset, Growth::default()));
             }
+            locked.expect_changeable(offset >= locked.size())?;
             let size = locked.size().max(offset.saturating_add(data.len() as u64));
             let growth = match at {
                 // A store to a mapping costs a file no privilege, as on a local file system.

@@ -89,6 +89,7 @@ impl Fs {
         let mut guards = self.lock_inodes(&locks.map(|lock| (lock.key(), Mode::Exclusive))).await?;
         let parent = provisional.load_exclusive(dir, guards.pop().expect("one for each key")).await?;
         parent.permissions(self).await?.check_change(caller)?;
+        parent.expect_changeable(false)?;
         if parent.is_prepared() || Tree::of(self, &parent).find(name).await?.is_none_or(|it| it.file != file)
         {
             return Ok(false);

@@ -62,7 +62,7 @@ impl Fs {
         let tree = self.durable_tree(dir, xattr_keys(acl::ACCESS, &self.superblock)).await?;
         let (fields, acl) = (*tree.root.inode(), tree.xattr(acl::ACCESS).await.ok()?.map(Bytes::from));
         reached("a silent node's directory was checked in passing");
-        Some(Permissions { mode: fields.mode.get(), uid: fields.uid.get(), gid: fields.gid.get(), acl })
+        Some(Permissions::new(&fields, acl))
     }
 
     /// What `name` in `dir` stands for, if that is a file whose lock can be had.

@@ -47,8 +47,8 @@ opcodes! {
     Open = 14, Read = 15, Write = 16, Statfs = 17, Release = 18, Fsync = 20,
     Setxattr = 21, Getxattr = 22, Listxattr = 23, Removexattr = 24, Flush = 25, Init = 26,
     Opendir = 27, Readdir = 28, Releasedir = 29, Fsyncdir = 30, Getlk = 31, Setlk = 32, Setlkw = 33,
-    Access = 34, Create = 35, Interrupt = 36, Destroy = 38, Poll = 40, BatchForget = 42, Fallocate = 43,
-    Rename2 = 45, Lseek = 46, Copy = 47, Syncfs = 50, Tmpfile = 51, Statx = 52,
+    Access = 34, Create = 35, Interrupt = 36, Destroy = 38, Ioctl = 39, Poll = 40, BatchForget = 42,
+    Fallocate = 43, Rename2 = 45, Lseek = 46, Copy = 47, Syncfs = 50, Tmpfile = 51, Statx = 52,
 }
 
 /// Features agreed at `INIT`.

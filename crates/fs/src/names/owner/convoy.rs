@@ -110,7 +110,8 @@ impl Fs {
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
             }
             let order = Some((member.id, Order::forwarded(member.id).confirmed()));
-            let rename = self.rename_locked(&scope, names, Rename::Replace, &member.caller, &space, order);
+            let rename =
+                self.rename_locked(&scope, names, (Rename::Replace, None), &member.caller, &space, order);
             if scope.targets[0] == Some(member.source)
                 && let Ok(renamed) = member.interrupt.scope(rename).await
             {

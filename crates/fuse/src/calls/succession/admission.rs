@@ -68,13 +68,14 @@ impl Kind {
             Write if has(WRITE_CACHE) => Self::WriteBack,
             Write | Copy | Setattr | Fallocate | Setxattr | Removexattr | Create | Tmpfile => Self::Change,
             Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2 => Self::Change,
+            Ioctl if crate::calls::flags::sets_flags(request) => Self::Change,
             Flush | Fsync | Fsyncdir | Syncfs => Self::Sync,
             Release | Releasedir => Self::Release,
             // Each is named, so that a new kind of change cannot pass for a look.
             Lookup | Getattr | Statx | Readlink | Access | Statfs | Getxattr | Listxattr | Open | Opendir => {
                 Self::Look
             }
-            Read | Readdir | Lseek | Poll | Getlk | Setlk | Setlkw => Self::Look,
+            Read | Readdir | Lseek | Ioctl | Poll | Getlk | Setlk | Setlkw => Self::Look,
             Init | Destroy | Forget | BatchForget | Interrupt => Self::Look,
         }
     }
