@@ -37,7 +37,7 @@ fn an_overlay_behaves_as_on_a_local_upper_layer_and_another_node_can_take_it_up(
         change() (
             cd merged; mv a moved; echo more >>b; ln b link; chmod 600 c; rm -r gone again; mkdir again
             mv kept/a kept/b; mv kept/sub renamed; echo new >kept/a; ln -s b kept/sub; mv kept/c again/; mv moved a
-            exec 3<renamed/a; rm renamed/a; cat <&3 >renamed/copy; rm link; touch new; mv new c
+            exec 3<renamed/a; rm renamed/a; cat <&3 >renamed/copy; rm link; ln b link; ln b kept/link; rm b; touch new; mv new c
         )
         show() (cd merged; find . -printf '%p %y %m\n' | sort; grep -r . | sort)
         lay local; change; show >expected; umount merged local
