@@ -55,7 +55,7 @@ pub struct Inode {
     pub opens: Cell<u32>,
     pub writers: Cell<u32>,
     pub executions: Cell<u32>,
-    /// Its one name, unless it has lost that. Only a FIFO, a socket or an overlay's copy can have more.
+    /// Its one name, unless it has lost that. Only a FIFO or a socket can have more.
     names: RefCell<Vec<Name>>,
     /// The directory in which it last had a name.
     pub(super) last_parent: Cell<NodeId>,
@@ -122,10 +122,6 @@ impl Inode {
 
     pub fn name(&self) -> Option<Name> {
         self.names.borrow().last().cloned()
-    }
-
-    pub fn has_several_names(&self) -> bool {
-        self.names.borrow().len() > 1
     }
 
     pub fn has_name(&self, name: &Name) -> bool {

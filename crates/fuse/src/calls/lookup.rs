@@ -54,8 +54,6 @@ struct Found {
 /// Which inode a lookup is to give for what it has found.
 #[derive(Default)]
 struct Choice {
-    /// See [`overlays`](super::overlays).
-    is_copy_up: Option<bool>,
     is_private: bool,
     /// Whether a directory that the kernel has elsewhere may be brought here, once that has been asked.
     may_fetch: Option<bool>,
@@ -209,12 +207,8 @@ impl Adapter {
                 sources.take_if(|_| !matters || compared.len() == FINDS_MAX);
                 continue;
             }
-            if choice.is_copy_up.is_none() && self.would_be_alias(name, &found.entry) {
-                choice.is_copy_up = Some(Box::pin(self.ready_copy_up(file, sender.thread())).await);
-                continue;
-            }
             if found.entry.kind != FileKind::Directory {
-                return Ok((found, Choice { is_copy_up: choice.is_copy_up, ..Choice::default() }));
+                return Ok((found, Choice::default()));
             }
             if Box::pin(self.choose_for_directory(&mut choice, (parent, name), file, request)).await {
                 continue;
@@ -251,15 +245,9 @@ impl Adapter {
         &self,
         name: &Name,
         found: &allmend_fs::Entry,
-        Choice { is_copy_up, is_private, may_fetch, missed, has_left }: Choice,
+        Choice { is_private, may_fetch, missed, has_left }: Choice,
         request: &Request,
     ) -> (Rc<Inode>, Origin) {
-        if is_copy_up == Some(true)
-            && self.would_be_alias(name, found)
-            && let Some(inode) = self.inode_of_copy_up(found.file)
-        {
-            self.cache.inodes.borrow_mut().give_name(name.clone(), inode);
-        }
         let offered = self.following.offer(request.header.thread, name, found.file);
         let fetched = || {
             let stray =

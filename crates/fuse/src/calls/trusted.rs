@@ -90,9 +90,7 @@ impl Adapter {
                     && !inode.file.any_inode(|it| self.following.is_followed(it))
             }
             FileKind::Regular => {
-                !state.is_placeholder
-                    && !inode.has_several_names()
-                    && found.attr.as_ref().is_some_and(|it| is_eager || !is_fresh(it))
+                !state.is_placeholder && found.attr.as_ref().is_some_and(|it| is_eager || !is_fresh(it))
             }
             // The lookup of a link is all that tells of it (`Sightings::links`), and a FIFO can have several dentries.
             _ => false,
@@ -144,8 +142,6 @@ impl Adapter {
         let thread = request.header.thread;
         let seen = self.sightings.take(thread, names);
         let mut meant = seen.map(|seen| seen.map(|(sighting, _)| sighting));
-        // A source that was absent has been made since. An overlay renames what it has made without another lookup.
-        meant[0].take_if(|sighting| *sighting == Sighting::Nothing);
         for (index, name) in names.into_iter().enumerate().filter(|_| thread != 0) {
             let Some(trusted) = self.trusted_under(name) else { continue };
             let is_earlier_calls = match seen[index] {
