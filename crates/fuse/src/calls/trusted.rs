@@ -142,6 +142,8 @@ impl Adapter {
         let thread = request.header.thread;
         let seen = self.sightings.take(thread, names);
         let mut meant = seen.map(|seen| seen.map(|(sighting, _)| sighting));
+        // A source that was absent has been made since. An overlay renames what it has made without another lookup.
+        meant[0].take_if(|sighting| *sighting == Sighting::Nothing);
         for (index, name) in names.into_iter().enumerate().filter(|_| thread != 0) {
             let Some(trusted) = self.trusted_under(name) else { continue };
             let is_earlier_calls = match seen[index] {
