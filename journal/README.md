@@ -72,6 +72,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [scrub](decisions/scrub.md): read with no lock, and again with one before reporting.
 - [quotas](decisions/quotas.md): a label in each inode, counters for each slot, and allowances.
 - [trash](decisions/trash.md): removed files stay where they are, and records keep them as names do.
+- [flags-and-overlays](decisions/flags-and-overlays.md): flags as part of the permissions, and two causes of `ESTALE` in an overlay.
+- [busiest-jobs](decisions/busiest-jobs.md): counting by process, only while somebody watches.
 - [salvage](decisions/salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
 
 ### The kernel and the disk
