@@ -237,6 +237,32 @@ fn a_caller_that_has_its_directory_locked_passes_absences_that_cannot_be_expired
 }
 
 #[test]
+fn nobody_waits_out_the_absence_of_a_name_that_this_node_has_made() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir 0/dir; touch 0/source");
+    let node = farm.node(1);
+    let paths = ["file", "dir", "link", "moved"].map(|name| node.path("dir").join(name));
+    if keeps_absences() {
+        cache(&node, || assert!(!paths.iter().any(|path| path.exists())));
+    }
+    File::create(&paths[0]).unwrap();
+    fs::create_dir(&paths[1]).unwrap();
+    fs::hard_link(node.path("source"), &paths[2]).unwrap();
+    fs::rename(node.path("source"), &paths[3]).unwrap();
+    node.set_failpoints("fuse.lookup.begin hold");
+    thread::scope(|scope| {
+        // It checks the directory once more after this lookup, and keeps it locked.
+        let make = scope.spawn(|| fs::create_dir(node.path("dir/later")));
+        node.wait_for_failpoint("fuse.lookup.begin");
+        fs::create_dir(farm.node(0).path("dir/elsewhere")).unwrap();
+        node.set_failpoints("");
+        make.join().unwrap().unwrap();
+    });
+    assert_eq!(node.counter("/fuse/absences_waited_out"), 0);
+    farm.finish();
+}
+
+#[test]
 fn a_paused_node_shows_no_old_name_and_no_old_acl() {
     let farm = Farm::new(2);
     farm.shell("mkdir -p 0/top/{dir,gone}");

@@ -3,6 +3,9 @@
 //! An absence rests on its directory's lock, and lies behind the same gate as the [`names`](super::names) that exist. But a
 //! negative dentry has no file handle, and a notification waits for the directory's lock, which the caller at the gate may hold.
 //! So an absence lasts only as long as the directory's own long timeout, and can always be waited out.
+//!
+//! That takes up to a lease, and is needed only for a name that another node has made. One that is made through this kernel has
+//! lost its negative dentry by that.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -35,7 +38,7 @@ impl Absences {
         self.are_doubted.get()
     }
 
-    pub fn names(&self) -> Vec<Bytes> {
+    fn names(&self) -> Vec<Bytes> {
         self.names.borrow().keys().cloned().collect()
     }
 
@@ -74,6 +77,24 @@ impl Cache {
         Some(Timeout { length, deadline })
     }
 
+    /// Notes a reply on which `thread` gives `dir` a dentry for `name`. The reply must follow at once.
+    pub fn end_absence(&self, dir: &Inode, name: &[u8], thread: u32) {
+        if let Some(grant) = dir.absences().names.borrow_mut().get_mut(name) {
+            *grant = (self.receipts.expect(thread), Duration::ZERO);
+        }
+    }
+
+    /// The names that the kernel may still take for absent in `dir`, once it has acted on the replies so far.
+    pub async fn absences_in(&self, dir: &Inode) -> Vec<Bytes> {
+        let absences = dir.absences();
+        let receipts = Vec::from_iter(absences.names.borrow().values().map(|(receipt, _)| receipt.clone()));
+        for receipt in receipts {
+            receipt.wait(&*self.kernel).await;
+        }
+        absences.drop_ended();
+        absences.names()
+    }
+
     /// For the `chosen` among the inodes of a directory that may gain a name behind the kernel's back. Their gates must be
     /// closed next.
     pub fn doubt_absences_in(&self, dir: &File, is_chosen: impl Fn(&Inode) -> bool) {
@@ -104,7 +125,10 @@ impl Cache {
             tokio::select! {
                 biased;
                 () = self.kernel.expire_dentries(dir.id, absences.names()) => {}
-                () = sleep(left) => reached("an absence was waited out"),
+                () = sleep(left) => {
+                    reached("an absence was waited out");
+                    count(&self.counters.absences_waited_out);
+                }
             }
         }
         absences.names.take();

@@ -63,8 +63,9 @@ impl Adapter {
             sleep(BLOCKED_AFTER).await;
             let is_absent =
                 async |name: Bytes| matches!(self.fs.resolve(dir.file.id, &name).await, Ok((None, _)));
-            let answers =
-                stream::iter(dir.absences().names()).map(is_absent).buffer_unordered(CHECKS_AT_ONCE);
+            let answers = stream::iter(self.cache.absences_in(dir).await)
+                .map(is_absent)
+                .buffer_unordered(CHECKS_AT_ONCE);
             answers.all(std::future::ready).await
         };
         tokio::select! {
