@@ -5,12 +5,12 @@ Usage: scenarios.py SCENARIO (NFS_URL | SMB_CONF) OTHER_MOUNT
 
 import fcntl
 import itertools
+import multiprocessing
 import os
 import random
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from clients import Nfs, NfsLock, Smb, SmbLock
@@ -118,11 +118,11 @@ def lists_while_jobs_publish():
             elif number % 20 == 19:
                 (shot / "staging").rmdir()
 
-    with ThreadPoolExecutor() as pool:
-        job = pool.submit(publish)
-        while not job.done():
-            assert client.sizes(top).keys() >= frames
-        job.result()
+    job = multiprocessing.get_context("fork").Process(target=publish)
+    job.start()
+    while job.is_alive():
+        assert client.sizes(top).keys() >= frames
+    assert job.exitcode == 0
     assert client.sizes(top).keys() == set(os.listdir(shot))
     assert fails(lambda: client.open(f"{top}/part")) and fails(lambda: client.sizes(f"{top}/staging"))
 
