@@ -101,7 +101,26 @@ pub enum Chore {
     Map,
     SetMode,
     /// A step of a probe, which judges the answer itself.
-    Probe,
+    Probe(Line),
+}
+
+/// Where a step stands in the scripts: the first letters of its file, and its line.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Line([u8; 4], u16);
+
+impl Line {
+    #[track_caller]
+    pub fn of_caller() -> Self {
+        let place = std::panic::Location::caller();
+        let file = place.file().rsplit('/').next().and_then(|name| name.as_bytes().first_chunk());
+        Self(*file.expect("it ends in .rs"), place.line() as u16)
+    }
+}
+
+impl std::fmt::Debug for Line {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{}*:{}", self.0.escape_ascii(), self.1)
+    }
 }
 
 /// What a client asked for.

@@ -135,6 +135,7 @@ impl Probe<'_> {
     }
 
     /// Makes a call that may be refused.
+    #[track_caller]
     fn attempt<T, E: Into<io::Error>>(
         &mut self,
         side: usize,
@@ -147,6 +148,7 @@ impl Probe<'_> {
     }
 
     /// Makes a call that must not be refused.
+    #[track_caller]
     fn call<T, E: Into<io::Error>>(
         &mut self,
         side: usize,
@@ -157,6 +159,7 @@ impl Probe<'_> {
     }
 
     /// Makes a call whose answer or refusal must be `due`.
+    #[track_caller]
     fn expect<T: PartialEq + Debug, E: Into<io::Error>>(
         &mut self,
         side: usize,
@@ -182,6 +185,7 @@ impl Probe<'_> {
 
 impl Client {
     /// Makes one call of a script.
+    #[track_caller]
     fn attempt<T, E: Into<io::Error>>(
         &mut self,
         call: impl FnOnce() -> Result<T, E>,
@@ -189,7 +193,9 @@ impl Client {
         let refusal = |error: io::Error| {
             Errno::from_io_error(&error).filter(|errno| REFUSALS.contains(errno)).map(Err).ok_or(error)
         };
-        Ok(self.chore(Chore::Probe, || call().map(Ok).or_else(|error| refusal(error.into())))?)
+        Ok(self.chore(Chore::Probe(crate::history::Line::of_caller()), || {
+            call().map(Ok).or_else(|error| refusal(error.into()))
+        })?)
     }
 
     /// Plays one of the scripts with `partner`, in a new directory.

@@ -26,6 +26,7 @@ pub struct Racer<'a> {
 
 impl Racer<'_> {
     /// Makes a call that may be refused.
+    #[track_caller]
     pub fn attempt<T, E: Into<io::Error>>(
         &mut self,
         call: impl FnOnce(&File) -> Result<T, E>,
@@ -34,6 +35,7 @@ impl Racer<'_> {
     }
 
     /// Makes a call that must not be refused.
+    #[track_caller]
     pub fn call<T, E: Into<io::Error>>(
         &mut self,
         what: &str,

@@ -50,8 +50,10 @@ pub fn follow(probe: &mut Probe) -> Played {
             probe.load(reader, &mapping, pages * PAGE_BYTES)?.into_iter().skip(offset as usize).collect()
         } else {
             // Only `pread` always asks. The other ways may go by what a dead node has left in its kernel.
-            let (client, chore) =
-                (&mut probe.sides[reader].0, if way == Way::Pread { Chore::Probe } else { Chore::Map });
+            let (client, chore) = (
+                &mut probe.sides[reader].0,
+                if way == Way::Pread { Chore::Probe(crate::history::Line::of_caller()) } else { Chore::Map },
+            );
             probe.story.push(format!("node{}: {way:?} at {offset}", client.node));
             client.chore(chore, || way.read_page(&input, offset, &scratch))?
         };
