@@ -41,8 +41,9 @@ impl Fs {
         locked: &Shared,
         mapping: Mapping,
         sums: &Sums,
+        size: u64,
     ) -> Result<Bytes> {
-        let (size, mut last) = (locked.fields().size.get(), (mapping.index, None));
+        let mut last = (mapping.index, None);
         for _ in 0..READS_MAX {
             let mismatch =
                 match self.read_blocks(mapping, sums.over(mapping.index..mapping.end()), size).await? {

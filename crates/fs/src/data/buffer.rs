@@ -48,6 +48,8 @@ impl Fs {
                 runs: BTreeMap::new(),
                 early: Vec::new(),
                 sent_blocks: 0,
+                landed: Vec::new(),
+                landed_blocks: 0,
                 runway: None,
                 space,
                 charge: Default::default(),
@@ -59,9 +61,9 @@ impl Fs {
                 new_blocks: 0,
             })
         });
-        let (blocks, new_blocks) = (buffer.blocks, buffer.new_blocks);
+        let (blocks, new_blocks) = (buffer.blocks_in_memory(), buffer.new_blocks);
         change(buffer);
-        all.blocks.update(|sum| sum + buffer.blocks - blocks);
+        all.blocks.update(|sum| sum + buffer.blocks_in_memory() - blocks);
         all.new_blocks.update(|sum| sum + buffer.new_blocks - new_blocks);
         self.note_usage_change();
     }
@@ -69,7 +71,7 @@ impl Fs {
     /// Takes the buffer off the file, to be written back or dropped.
     pub(crate) fn take_buffer(&self, locked: &Exclusive) -> Option<Box<Buffer>> {
         let buffer = locked.buffer.take()?;
-        self.buffered.blocks.update(|sum| sum - buffer.blocks);
+        self.buffered.blocks.update(|sum| sum - buffer.blocks_in_memory());
         self.buffered.new_blocks.update(|sum| sum - buffer.new_blocks);
         self.note_usage_change();
         Some(buffer)

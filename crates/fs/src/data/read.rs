@@ -103,12 +103,23 @@ impl Fs {
             }
             pieces = self.read_cached_or_stored(locked, stored.clone()).await?;
         }
+        let mut landed = Vec::new();
+        let places =
+            locked.buffer.borrow().as_ref().map(|buffer| buffer.landed_within(blocks_of(bytes.clone())));
+        for (mapping, sums) in places.into_iter().flatten() {
+            allmend_env::reached("a read went to the disk for what had been written behind");
+            landed.push((
+                mapping.index,
+                Box::pin(self.read_sound_blocks(locked, mapping, &sums, u64::MAX)).await?,
+            ));
+        }
         let buffer = locked.buffer.borrow();
         let is_changed = || stored != bytes || blocks_of(bytes.clone()).any(is_buffered);
         let Some(buffer) = buffer.as_ref().filter(|_| is_changed()) else { return Ok(pieces) };
         let mut whole = Vec::from(joined(pieces));
         whole.resize((bytes.end - bytes.start) as usize, 0);
         buffer.overlay(&mut whole, offset);
+        landed.iter().for_each(|(index, data)| overlay(&mut whole, offset, data, index * BLOCK));
         Ok(vec![whole.into()])
     }
 
@@ -201,7 +212,9 @@ impl Fs {
                     .for_each(|block| sums.forget(block..block + 1));
             }
             let read = async |mapping: Mapping| {
-                self.read_sound_blocks(locked, mapping, &sums).await.map(|data| (mapping.index * BLOCK, data))
+                self.read_sound_blocks(locked, mapping, &sums, locked.fields().size.get())
+                    .await
+                    .map(|data| (mapping.index * BLOCK, data))
             };
             let pieces = try_join_all(written.map(read)).await?;
             self.expect_not_void(locked.id)?;

@@ -2,7 +2,8 @@
 //!
 //! Such an *early* write decides nothing. New blocks are claimed and not mapped, so a crash leaves them free, and blocks that
 //! were set aside stay unwritten. Blocks that the file has are overwritten in place, only sooner than a write-back would.
-//! The bytes stay in the buffer, so reads find them there. The write-back sends again whatever has failed.
+//! The bytes stay in the buffer until they have landed, and the write-back sends again whatever has failed. After that the buffer
+//! says where reads find them, so a stream keeps using the same few MiB of memory.
 //!
 //! An early write holds no lock. Instead, no buffer leaves its file before its early writes have ended, and every change
 //! that frees a block or gives up the lock empties the buffer first. So does a write that would change bytes which have
@@ -12,7 +13,8 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use allmend_env::{self as env, failpoint, reached};
-use futures::future::join_all;
+use bytes::Bytes;
+use futures::future::{join_all, ready};
 
 use super::write_back::{overwritten, place};
 use super::{BLOCK, blocks_of};
@@ -44,8 +46,12 @@ impl Fs {
         _ = Box::pin(self.send_early(locked, start..end)).await;
         let due =
             locked.buffer.borrow().as_ref().and_then(|it| it.early.iter().rev().nth(LEAD_STRIDES).cloned());
-        if let Some(early) = due {
-            early.ended().await;
+        // A file that is being read keeps the bytes, to bring its cache up to date.
+        if let Some(early) = due
+            && early.ended().await
+            && locked.contents.borrow().is_none()
+        {
+            Box::pin(let_go_of(self, locked, &early)).await;
         }
     }
 
@@ -113,4 +119,16 @@ impl Fs {
             early.ended().await;
         }
     }
+}
+
+/// Frees the memory of an `early` write that has landed, unless that has been done.
+async fn let_go_of(fs: &Fs, locked: &Exclusive, early: &Early) {
+    let (mut pieces, mut landed) = (early.pieces.take(), Vec::new());
+    for piece in pieces.iter_mut().filter(|piece| !piece.data.is_empty()) {
+        let sums = (&mut piece.sums).await;
+        (piece.data, piece.sums) = (Bytes::new(), Box::pin(ready(sums.clone())));
+        landed.push((piece.mapping, sums));
+    }
+    early.pieces.replace(pieces);
+    fs.change_buffer(locked, |buffer| buffer.note_landed(landed));
 }

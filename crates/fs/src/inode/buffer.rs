@@ -4,11 +4,13 @@
 //! blocks, zero past the file's size, and the space that writing them back can take at worst.
 
 use std::collections::BTreeMap;
-use std::ops::{Deref, Range};
+use std::ops::Range;
 use std::rc::Rc;
 
 use allmend_format::BLOCK_BYTES;
 use allmend_format::inode::Time;
+use allmend_format::item::Mapping;
+use allmend_format::sums::Sums;
 use allmend_journal::Promise;
 use bytes::Bytes;
 
@@ -26,29 +28,37 @@ pub(crate) enum Run {
     Adopted(Bytes),
     /// It is part of an early write, and must not change.
     Sent(Bytes),
-}
-
-impl Deref for Run {
-    type Target = [u8];
-
-    fn deref(&self) -> &[u8] {
-        match self {
-            Self::Open(bytes) => bytes,
-            Self::Adopted(bytes) | Self::Sent(bytes) => bytes,
-        }
-    }
+    /// That write has landed, and only the disk has these so many bytes.
+    Landed(usize),
 }
 
 impl Run {
+    pub fn len(&self) -> usize {
+        match self {
+            Self::Landed(len) => *len,
+            _ => self.bytes().len(),
+        }
+    }
+
+    /// What it has in memory.
+    pub fn bytes(&self) -> &[u8] {
+        match self {
+            Self::Open(bytes) => bytes,
+            Self::Adopted(bytes) | Self::Sent(bytes) => bytes,
+            Self::Landed(_) => &[],
+        }
+    }
+
     pub fn into_bytes(self) -> Bytes {
         match self {
             Self::Open(bytes) => bytes.into(),
-            Self::Adopted(bytes) | Self::Sent(bytes) => bytes,
+            Self::Adopted(bytes) => bytes,
+            Self::Sent(_) | Self::Landed(_) => unreachable!("no run is sent twice"),
         }
     }
 
     pub fn is_sent(&self) -> bool {
-        matches!(self, Self::Sent(_))
+        matches!(self, Self::Sent(_) | Self::Landed(_))
     }
 
     fn open(&mut self) -> &mut Vec<u8> {
@@ -67,6 +77,9 @@ pub(crate) struct Buffer {
     /// What has been sent ahead of the write-back, oldest first, and how many blocks that is.
     pub early: Vec<Rc<Early>>,
     pub sent_blocks: u64,
+    /// Where those of them lie that it no longer has in memory, with their checksums, and how many they are.
+    pub landed: Vec<(Mapping, Sums)>,
+    pub landed_blocks: u64,
     /// The free blocks that follow the last of those on the disk.
     pub runway: Option<Claim>,
     /// Enough space to write all of it back.
@@ -101,11 +114,11 @@ impl Buffer {
         self.run_before(block).is_some_and(|run| block <= run.end)
     }
 
-    /// Lays what the buffer has over `bytes`, which were read at `offset`.
+    /// Lays what the buffer has in memory over `bytes`, which were read at `offset`.
     pub fn overlay(&self, bytes: &mut [u8], offset: u64) {
         let first = self.run_before(offset / BLOCK).map_or(0, |run| run.start);
         for (start, run) in self.runs.range(first..(offset + bytes.len() as u64).div_ceil(BLOCK).max(first)) {
-            overlay(bytes, offset, run, start * BLOCK);
+            overlay(bytes, offset, run.bytes(), start * BLOCK);
         }
     }
 
@@ -190,6 +203,28 @@ impl Buffer {
         for (_, run) in self.runs.range_mut(blocks) {
             *run = Run::Sent(std::mem::replace(run, Run::Open(Vec::new())).into_bytes());
         }
+    }
+
+    /// Lets go of the bytes of an early write, all of whose `pieces` have landed.
+    pub fn note_landed(&mut self, pieces: Vec<(Mapping, Sums)>) {
+        for (mapping, sums) in pieces {
+            self.runs
+                .range_mut(mapping.index..mapping.end())
+                .for_each(|(_, run)| *run = Run::Landed(run.len()));
+            self.landed_blocks += mapping.extent.blocks;
+            self.landed.push((mapping, sums));
+        }
+    }
+
+    /// Where the disk has those of `blocks` that have been let go of.
+    pub fn landed_within(&self, blocks: Range<u64>) -> Vec<(Mapping, Sums)> {
+        let clip =
+            |(mapping, sums): &(Mapping, Sums)| Some((mapping.clip(blocks.start, blocks.end)?, sums.clone()));
+        self.landed.iter().filter_map(clip).collect()
+    }
+
+    pub fn blocks_in_memory(&self) -> u64 {
+        self.blocks - self.landed_blocks
     }
 
     /// The runs that have any of `blocks`, the last first.

@@ -56,6 +56,34 @@ fn a_stream_is_on_the_disk_by_its_close_whether_its_blocks_are_new_set_aside_or_
 }
 
 #[test]
+fn a_stream_keeps_only_a_few_strides_in_memory_and_reads_the_others_from_the_disk() {
+    for call_bytes in [1 << 20, 10_000] {
+        on_planned_volume(
+            1,
+            Plan { slots: Some(2), journal_bytes: Some(256 * MIB) },
+            64 << 30,
+            async |rig| {
+                let work = rig.mount().await.run(async move |fs| {
+                    let handle = create(fs, fs.root(), "frame").await.unwrap();
+                    stream(fs, &handle, &noise(1, 3 * MIB + 5), 1 << 20).await;
+                    fs.flush(&handle).await.unwrap();
+                    let (data, before) = (noise(2, 20 * MIB + 7), fs.stats().disk.read_bytes);
+                    stream(fs, &handle, &data, call_bytes).await;
+                    let blocks =
+                        serde_json::to_value(fs.stats()).unwrap()["fs"]["buffered_blocks"].as_u64().unwrap();
+                    assert!((1..=5 * MIB / 4096).contains(&blocks), "{blocks}");
+                    assert!(fs.read(&handle, 100, data.len()).await.unwrap() == data[100..]);
+                    assert!(fs.stats().disk.read_bytes - before >= 15 * MIB);
+                    fs.flush(&handle).await.unwrap();
+                    assert!(contents(fs, handle.file()).await == data);
+                });
+                work.await;
+            },
+        );
+    }
+}
+
+#[test]
 fn a_write_over_bytes_that_are_on_their_way_lands_after_them() {
     on_roomy_volume(async |rig| {
         let (writer, reader) = (rig.mount().await, rig.mount().await);
