@@ -69,6 +69,7 @@ fn a_flipped_bit_in_a_frame_fails_its_read_and_is_named_by_the_log_the_scrub_and
 
     let frame = farm.mount(0).path("show/shot/1.exr");
     assert_eq!(fs::read(&frame).unwrap_err().raw_os_error(), Some(libc::EIO));
+    assert_eq!(fs::copy(&frame, farm.path(0, "copy")).unwrap_err().raw_os_error(), Some(libc::EIO));
     farm.node(0).wait_for_log("show/shot/1.exr");
     farm.node(0).wait_for_log("is damaged at offset 12288");
     assert!(farm.node(0).counter("/fs/checksum_failures") > 0);

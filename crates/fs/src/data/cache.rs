@@ -139,7 +139,10 @@ impl Fs {
         is_guess: bool,
     ) -> Result<()> {
         let (blocks, run_bytes) = (blocks_of(bytes), self.fetch_sizes().run);
-        let mut mappings = Tree::of(self, locked).mappings(blocks.clone()).await?;
+        let tree = Tree::of(self, locked);
+        // The leaves of checksums follow those of the mappings, so a frame waits once for all of them.
+        tree.read_ahead_on_miss(blocks.start).await?;
+        let mut mappings = tree.mappings(blocks.clone()).await?;
         mappings.retain(|mapping| mapping.written);
         let (sums, size) = (self.expected_sums(locked, blocks.clone()).await?, locked.fields().size.get());
         let mut at = blocks.start * BLOCK;
