@@ -250,6 +250,10 @@ impl Adapter {
         };
         if !succession.risks.has_heard_from_disk(&self.fs) && is_risky() {
             Box::pin(succession.hear_from_disk(&self.fs)).await;
+            if self.fs.expect_not_stopped().is_err() && self.is_serving() {
+                // To begin it now would only keep the successor from carrying it out.
+                return pending().await;
+            }
         }
         if kind == Kind::Change {
             let (tables, mark, unique) = (succession.tables.clone(), admitted.mark.clone(), admitted.unique);
