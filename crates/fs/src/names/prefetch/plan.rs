@@ -12,8 +12,8 @@ use allmend_format::item::{CONTENT, DirEntry};
 use super::order::Entry;
 use super::visits::{MISSES_KEPT, Misses};
 use super::walk::{FILES_PER_MISS, Intent, Item, SharedWalk};
-use crate::Fs;
 use crate::inode::tree::Tree;
+use crate::{Fs, Lock};
 
 /// How many entries are read under one guard.
 const PIECE_ENTRIES: usize = 4000;
@@ -23,6 +23,15 @@ const PART_ENTRIES: usize = 100_000;
 
 /// A miss takes about as long as reading so many entries.
 const ENTRIES_PER_MISS: u64 = 2048;
+
+/// So many files of one creator are worth a guess at the second miss. They take about as many messages as that has.
+const KIN_AT_ONCE: usize = 2 * FILES_PER_MISS;
+
+/// Beyond that, a miss earns as many as take the same time of a processor.
+const KIN_PER_MISS: usize = 16;
+
+/// Among fewer files than this, two misses are no sign of anything, unless a listing has come first.
+const FILES_MIN: usize = 4;
 
 /// Locks of different creators share no messages, so only the waiting is saved. A miss earns so many of those, once
 /// there have been as many misses.
@@ -97,13 +106,18 @@ impl Fs {
         let entry_of = |missed: &(FileId, _)| take_entry(&mut others, missed.0).or_else(|| by_name(missed));
         let path: Vec<_> = misses.latest.iter().map(entry_of).collect::<Option<_>>()?;
         others.retain(|entry| self.lacks(entry.file, intent));
+        if !is_listed && others.len() < FILES_MIN {
+            return None;
+        }
+        // There misses add up though nobody walks, and files go before they are used.
+        let is_hot = self.locks.is_sticky(Lock::File(dir).key());
         let usual = walk.borrow().orders[kind];
         let (files, rest) = match usual.explaining(&path, &others, MISSES_KEPT) {
             Some(order) => {
                 walk.borrow_mut().orders[kind] = order;
                 (order.onwards(path.last(), others), rest.filter(|_| kind == 0))
             }
-            None if intent == Intent::Remove || rest.is_some() => return None,
+            None if intent == Intent::Remove || rest.is_some() || is_hot => return None,
             None => (worth_a_guess(&misses, &others)?, None),
         };
         if kind == 0 {
@@ -196,7 +210,8 @@ fn worth_a_guess(misses: &Misses, others: &[Entry]) -> Option<Vec<FileId>> {
     }
     let [(before, _), (last, _)] = misses.latest.last_chunk()?;
     let kin = Vec::from_iter(files.filter(|file| file.creator() == last.creator()));
-    (before.creator() == last.creator() && kin.len() <= misses.count * FILES_PER_MISS).then_some(kin)
+    (before.creator() == last.creator() && kin.len() <= KIN_AT_ONCE.max(misses.count * KIN_PER_MISS))
+        .then_some(kin)
 }
 
 fn take_entry(entries: &mut Vec<Entry>, file: FileId) -> Option<Entry> {
