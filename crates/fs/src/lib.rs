@@ -114,6 +114,7 @@ pub struct Fs {
     trash: trash::Trash,
     new_users: new_users::NewUsers,
     arrivals: data::Arrivals,
+    gathered: data::Gathered,
     unregistered: data::Unregistered,
     pageless: silent::Pageless,
 }

@@ -145,6 +145,7 @@ impl Fs {
             trash: Default::default(),
             new_users: Default::default(),
             arrivals: Default::default(),
+            gathered: Default::default(),
             unregistered: Default::default(),
         }
     }

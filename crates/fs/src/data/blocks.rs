@@ -16,6 +16,17 @@ use crate::{Error, Fs, Lock, Result};
 /// A block that fails its checksum is read until it reads the same twice, in case the fault was on the way.
 const READS_MAX: u32 = 16;
 
+/// Why blocks are read.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Reason {
+    /// For a call, or ahead of a stream.
+    Wanted,
+    /// For a call, together with some around them.
+    Guess,
+    /// For a file that a walk has yet to come to.
+    Walk,
+}
+
 impl Fs {
     /// What the disk has for a written `mapping`. That is the file's if its lock has stayed and is not void.
     ///
@@ -25,10 +36,14 @@ impl Fs {
         mapping: Mapping,
         sums: Sums,
         size: u64,
+        reason: Reason,
     ) -> Result<Result<Bytes, (u64, Sum)>> {
         failpoint("fs.read.before").await;
         let Extent { start, blocks } = mapping.extent;
-        let bytes = self.disk.read_data(start.offset(), (blocks * BLOCK) as usize).await?;
+        let bytes = match reason {
+            Reason::Walk => self.read_gathered(mapping.extent).await?,
+            _ => self.disk.read_data(start.offset(), (blocks * BLOCK) as usize).await?,
+        };
         let mismatch = first_mismatch(sums, bytes.clone(), size).await;
         self.cluster.lease().await?;
         failpoint("fs.read.arrived").await;
@@ -45,11 +60,13 @@ impl Fs {
     ) -> Result<Bytes> {
         let mut last = (mapping.index, None);
         for _ in 0..READS_MAX {
-            let mismatch =
-                match self.read_blocks(mapping, sums.over(mapping.index..mapping.end()), size).await? {
-                    Ok(bytes) => return Ok(bytes),
-                    Err(mismatch) => mismatch,
-                };
+            let mismatch = match self
+                .read_blocks(mapping, sums.over(mapping.index..mapping.end()), size, Reason::Wanted)
+                .await?
+            {
+                Ok(bytes) => return Ok(bytes),
+                Err(mismatch) => mismatch,
+            };
             // If the lock has been lost, another node may have overwritten them.
             self.expect_unfenced()?;
             self.expect_not_void(locked.id)?;

@@ -10,6 +10,7 @@ use allmend_env::{self as env, reached};
 use allmend_format::inode::{FileKind, Flag};
 use bytes::Bytes;
 
+use super::blocks::Reason;
 use super::read_ahead::{RUN_BYTES_MAX, Sizes, Stream};
 use super::{BLOCK, blocks_of};
 use crate::inode::tree::Tree;
@@ -75,11 +76,12 @@ impl Fs {
     }
 
     /// Reads the whole of a small file into the cache, for a walk that reads what it finds.
-    pub(crate) async fn prefetch_contents(&self, locked: &Shared) -> Result<()> {
+    pub(crate) async fn prefetch_contents(&self, locked: Shared) -> Result<()> {
         let size = locked.fields().size.get();
-        if self.lacks_contents(locked) {
-            let contents = self.contents_of(locked);
-            self.start_reads(locked, &contents, 0..size, false).await?;
+        if self.lacks_contents(&locked) {
+            let contents = self.contents_of(&locked);
+            self.start_reads(&locked, &contents, 0..size, Reason::Walk).await?;
+            drop(locked);
             contents.arrived(&(0..size)).await;
         }
         Ok(())
@@ -125,8 +127,9 @@ impl Fs {
             .and_then(|it| it.first_gap(wanted.clone()));
         if let Some(gap) = gap {
             let is_guess = is_guess && blocks_of(wanted.clone()) != blocks_of(bytes);
+            let reason = if is_guess { Reason::Guess } else { Reason::Wanted };
             // The tree may be damaged where the caller does not look. If it does look there, it finds out.
-            _ = Box::pin(self.start_reads(locked, &contents, gap.start..wanted.end, is_guess)).await;
+            _ = Box::pin(self.start_reads(locked, &contents, gap.start..wanted.end, reason)).await;
         }
     }
 
@@ -136,7 +139,7 @@ impl Fs {
         locked: &Shared,
         contents: &Arc<Contents>,
         bytes: Range<u64>,
-        is_guess: bool,
+        reason: Reason,
     ) -> Result<()> {
         let (blocks, run_bytes) = (blocks_of(bytes), self.fetch_sizes().run);
         let tree = Tree::of(self, locked);
@@ -152,14 +155,14 @@ impl Fs {
             let next = next.and_then(|mapping| mapping.clip(run.start, run.end));
             let stored = next.filter(|mapping| mapping.index == run.start);
             at = BLOCK * stored.map_or(next.map_or(run.end, |next| next.index), |stored| stored.end());
-            let place = self.byte_cache.expect(contents, gap.start..at, is_guess);
+            let place = self.byte_cache.expect(contents, gap.start..at, reason == Reason::Guess);
             let Some(stored) = stored else {
                 place.fill(ZEROS.slice(..(at - gap.start) as usize));
                 continue;
             };
             let (fs, sums) = (self.strong(), sums.over(stored.index..stored.end()));
             env::spawn(async move {
-                if let Ok(Ok(bytes)) = fs.read_blocks(stored, sums, size).await {
+                if let Ok(Ok(bytes)) = fs.read_blocks(stored, sums, size, reason).await {
                     place.fill(bytes);
                 }
             });

@@ -7,6 +7,7 @@
 mod blocks;
 mod buffer;
 mod cache;
+mod gather;
 mod handle;
 mod inline;
 mod loss;
@@ -33,6 +34,7 @@ use allmend_format::BLOCK_BYTES;
 
 pub(crate) use buffer::Buffered;
 pub use cache::CachedReader;
+pub(crate) use gather::Gathered;
 pub use handle::Handle;
 pub(crate) use handle::{AdvisoryLocks, OpenFile};
 pub(crate) use mapper::Read;

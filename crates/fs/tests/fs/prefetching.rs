@@ -214,7 +214,7 @@ fn a_job_that_lists_nothing_and_reads_in_an_order_of_its_own_seldom_waits() {
         maker.run(make_tree).await;
         sleep(UNTIL_UNOWNED).await;
         let start = reader.run(async |fs| {
-            let (before, mut waits) = (fs.stats().cluster.messages_sent, 0);
+            let (before, mut waits) = (fs.stats(), 0);
             for number in (0..DIRECTORIES).map(|n| n * 7 % DIRECTORIES) {
                 for name in (0..FILES_EACH).map(|n| (number * FILES_EACH + n * 13 % FILES_EACH).to_string()) {
                     let read = async {
@@ -224,8 +224,10 @@ fn a_job_that_lists_nothing_and_reads_in_an_order_of_its_own_seldom_waits() {
                     waits += waits_for(read).await;
                 }
             }
-            let messages = fs.stats().cluster.messages_sent - before;
+            let messages = fs.stats().cluster.messages_sent - before.cluster.messages_sent;
             assert!(waits < FILES / 40 && messages < FILES / 10, "{waits} waits, {messages} messages");
+            let reads = fs.stats().disk.reads - before.disk.reads;
+            assert!(reads < FILES / 5, "{reads} reads");
         });
         start.await;
     });
@@ -384,5 +386,30 @@ fn what_one_node_has_made_in_a_row_in_an_owned_directory_is_fetched_together_wit
         });
         read.await;
         assert!((1..10).contains(&(questions() - before)));
+    });
+}
+
+#[test]
+fn a_job_that_polls_a_few_frames_of_many_or_reads_two_assets_of_four_fetches_no_others() {
+    on_volume(512 * MIB, async |rig| {
+        let (maker, poller) = (rig.mount().await, rig.mount().await);
+        let make = async |fs: &Fs, name, files| {
+            let dir = mkdir(fs, fs.root(), name).await;
+            for name in (0..files).map(|n: usize| n.to_string()) {
+                put(fs, dir, &name, b"").await.unwrap();
+            }
+            dir
+        };
+        let dirs = maker.run(async move |fs| (make(fs, "frames", 500).await, make(fs, "assets", 4).await));
+        let (frames, assets) = dirs.await;
+        let poll = poller.run(async move |fs| {
+            names(fs, frames, false).await;
+            for (dir, name) in (1..=20).map(|n| (frames, n * 137 % 500)).chain([(assets, 0), (assets, 1)]) {
+                waits_for(find(fs, dir, &name.to_string())).await;
+            }
+            sleep(Duration::from_millis(50)).await;
+            assert_eq!(fs.stats().locks.requests[&2], [22, 0]);
+        });
+        poll.await;
     });
 }

@@ -87,7 +87,7 @@ impl Fs {
             }
             match (batch[&locked.id].1, locked.id.is_directory()) {
                 (true, true) => Tree::of(self, &locked).read_ahead(0).await,
-                (true, false) => self.prefetch_contents(&locked).await,
+                (true, false) => self.prefetch_contents(locked).await,
                 (false, _) => Ok(()),
             }
         };
