@@ -384,7 +384,11 @@ impl Lock<'_> {
             return self.refuse(self.queue.sticky, |_, _| true);
         }
         let next = self.next_place().filter(|_| strongest == Some(Urge::IfIdle));
-        self.refuse(None, |place, waiter| waiter.request.urge == Urge::IfIdle && Some(place) != next);
+        // Readers go together, so one try does not make the lock busy for the others.
+        let is_reader = |waiter: &Waiter| waiter.request.mode == Mode::Shared && !waiter.stalled;
+        let is_readers_turn = next.is_some_and(|place| is_reader(&self.queue.waiters[place]));
+        let goes_next = |place, waiter: &Waiter| Some(place) == next || is_readers_turn && is_reader(waiter);
+        self.refuse(None, |place, waiter| waiter.request.urge == Urge::IfIdle && !goes_next(place, waiter));
     }
 
     fn refuse(&mut self, sticky_holder: Option<NodeId>, whom: impl Fn(usize, &Waiter) -> bool) {

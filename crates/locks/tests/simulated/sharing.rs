@@ -102,6 +102,16 @@ fn readers_recall_a_creator_only_for_what_it_may_still_have_and_writers_for_ever
 }
 
 #[test]
+fn readers_that_all_try_a_new_key_at_once_all_get_it_for_one_recall() {
+    story(8, async |_, nodes| {
+        let file = born(&nodes[0], 1);
+        nodes[0].run(async move |node| drop(node.enter(node.locks.create(file)))).await;
+        assert_eq!(join_all(nodes[1..].iter().map(|node| node.can_try(file, Shared))).await, [true; 7]);
+        assert_eq!(sent(nodes, "recall"), 1);
+    });
+}
+
+#[test]
 fn an_upgrade_without_a_rival_downconverts_nothing() {
     story(3, async |_, nodes| {
         join_all(nodes.iter().map(|node| node.touch(key(1), Shared))).await;
