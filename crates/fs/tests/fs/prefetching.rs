@@ -364,8 +364,10 @@ fn what_one_node_has_made_in_a_row_in_an_owned_directory_is_fetched_together_wit
             fs.unlink(dir, b"50").await.unwrap();
         });
         make.await;
-        let questions =
-            || serde_json::json!(owner.fs().stats())["fs"]["questions_answered"].as_u64().unwrap();
+        let answered =
+            |node: &Node| serde_json::json!(node.fs().stats())["fs"]["questions_answered"].as_u64();
+        // The maker has become the owner on the way.
+        let questions = || answered(&owner).unwrap() + answered(&maker).unwrap();
         let before = questions();
         let read = reader.run(async move |fs| {
             let mut waits = 0;

@@ -69,7 +69,8 @@ impl Fs {
                 self.plan_for_misses(walk, dir, are_directories.into(), intent).await
             }
             Item::Series { dir, after, intent } => {
-                let files = self.ask_for_series(dir, after).await.filter(|files| !files.is_empty())?;
+                let files =
+                    self.ask_for_series(dir, after, intent).await.filter(|files| !files.is_empty())?;
                 self.directories.walks.planned(dir, walk, intent);
                 Some(each(files, intent).collect())
             }
@@ -210,8 +211,9 @@ fn worth_a_guess(misses: &Misses, others: &[Entry]) -> Option<Vec<FileId>> {
     }
     let [(before, _), (last, _)] = misses.latest.last_chunk()?;
     let kin = Vec::from_iter(files.filter(|file| file.creator() == last.creator()));
-    (before.creator() == last.creator() && kin.len() <= KIN_AT_ONCE.max(misses.count * KIN_PER_MISS))
-        .then_some(kin)
+    (before.creator() == last.creator()
+        && (FILES_MIN..=KIN_AT_ONCE.max(misses.count * KIN_PER_MISS)).contains(&kin.len()))
+    .then_some(kin)
 }
 
 fn take_entry(entries: &mut Vec<Entry>, file: FileId) -> Option<Entry> {

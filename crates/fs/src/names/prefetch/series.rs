@@ -11,6 +11,7 @@ use std::time::Duration;
 use allmend_env::{self as env, Instant};
 use allmend_format::FileId;
 
+use super::walk::Intent;
 use crate::inode::Exclusive;
 use crate::{Fs, Lock, peers};
 
@@ -29,7 +30,7 @@ const PAUSE_FACTOR: u32 = 8;
 const PAUSE_MIN: Duration = Duration::from_millis(20);
 
 /// No call waits for the answer, but the walk's other prefetches do.
-const PATIENCE: Duration = Duration::from_millis(100);
+const PATIENCE: Duration = Duration::from_millis(500);
 
 /// The files that this node has lately made in owned directories, the oldest first.
 #[derive(Default)]
@@ -81,13 +82,27 @@ impl Fs {
     }
 
     /// Asks the creator of `file` what it has made in `dir` after that.
-    pub(super) async fn ask_for_series(&self, dir: FileId, file: FileId) -> Option<Vec<FileId>> {
+    pub(super) async fn ask_for_series(
+        &self,
+        dir: FileId,
+        file: FileId,
+        intent: Intent,
+    ) -> Option<Vec<FileId>> {
         let is_answering = |node: &_| self.cluster.view().standing(*node).is_some_and(|it| !it.is_silent());
         let creator = file.creator().filter(|it| *it != self.cluster.me()).filter(is_answering)?;
         let question = (dir, file);
         let ask = self.ask_since::<Vec<FileId>>(SINCE, creator, peers::SERIES, &question);
         let mut series = env::timeout(PATIENCE, ask).await.ok()??;
         series.retain(|it| !it.is_directory() && self.is_plausible(*it));
+        // A program that has looked before it removes has shown where its share ends. The rest may be another's.
+        let was_seen =
+            |file: &FileId| self.inodes.borrow().get(file).is_some_and(|it| it.found_in.get().is_some());
+        if intent == Intent::Remove
+            && series.first().is_some_and(was_seen)
+            && series.get(1).is_some_and(was_seen)
+        {
+            series.retain(was_seen);
+        }
         Some(series)
     }
 

@@ -24,6 +24,9 @@ const MISSES_MIN: usize = 2;
 /// How many of a directory's misses are kept, to tell their order from.
 pub const MISSES_KEPT: usize = 3;
 
+/// While the files of a series keep being missed, its creator is asked again after so many.
+const SERIES_RETRY: usize = 16;
+
 /// A directory counts as entered once so many of its prefetched files have been used.
 const HITS_TO_ENTER: usize = 2;
 
@@ -214,10 +217,10 @@ impl Misses {
         self.count >= MISSES_MIN && (self.count <= MISSES_KEPT || self.count.is_power_of_two())
     }
 
-    /// Whether the last two are of files that were made in a row, and the one before is not.
+    /// Whether the last two are of files that were made in a row, and that is news or worth another try.
     fn begin_a_series(&self) -> bool {
         let mut pairs = self.latest.windows(2).rev().map(|pair| are_in_a_row(pair[0].0, pair[1].0));
-        pairs.next() == Some(true) && pairs.next() != Some(true)
+        pairs.next() == Some(true) && (pairs.next() != Some(true) || self.count.is_multiple_of(SERIES_RETRY))
     }
 
     /// Returns false if `file` was the last one too.
