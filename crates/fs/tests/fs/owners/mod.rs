@@ -1,6 +1,7 @@
 //! Hot directories, whose lock stays with an owner that makes the other nodes' changes for them.
 
 mod bystanders;
+mod convoys;
 mod costs;
 mod deaths;
 mod durability;
