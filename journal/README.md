@@ -37,6 +37,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [file-ids](decisions/file-ids.md): an id names its creator, so a create sends no message.
 - [hot-directories](decisions/hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
 - [directory-owners](decisions/directory-owners.md): one owner serves every change of a shared directory, and a file's lock is the lease on its names.
+- [publishing](decisions/publishing.md): a publish in four messages: confirmations off the lock, presumed names, and convoys.
 - [hot-directory-queue](decisions/hot-directory-queue.md): why a hot directory's queue never drained.
 - [permission-checks](decisions/permission-checks.md): half of a holder's work was the kernel checking permissions.
 - [trails](decisions/trails.md): the locks of a deep path are fetched side by side.

@@ -23,3 +23,14 @@ The last parent of a freed directory is known [as long as its attributes are](a-
 ## Cost
 
 Each look at a removed directory reads `/proc`, and its attributes are not cached.
+
+## A false `ENOENT` for a private inode
+
+**How it showed.** In `--syscalls` seed 745 at `7b8921b5`, a rename of a directory said `ENOENT`, though another node had only replaced its source.
+
+**Cause.** Its thread still counted as retrying, so its lookup of the source gave a private inode. The record of a thread's lookups did not say which inode that was.
+When the kernel then checked the right to write the source's `..`, the removed directory passed for one in which the call had started.
+
+**Fix.** The record names a private inode too (`Sighting::Private`). The rename goes on, and moves what has the name by then.
+
+**Test.** `a_second_try_moves_the_directory_that_has_replaced_its_source`, in `tests/coherence/removing.rs`.

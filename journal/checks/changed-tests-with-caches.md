@@ -68,7 +68,7 @@ These attempts killed no caller. So they missed the absence that outlived a kill
 Of 2,000 plain seeds and 2,000 with `--syscalls`, one failed, and is not mended. It is `--syscalls` 745, at "Answer no change whose commit has failed".
 A rename of a directory said `ENOENT`, though another node had only replaced its source, so the name was never absent. It changed nothing.
 The error is the answer to the kernel's `GETATTR` of the replaced directory. It seems to come from `pass_through_removed`, which spares a source only if its lookup gave a shared inode.
-That rule is the same in `2f872a54`. Whether this call had a private inode was not confirmed.
+That rule is the same in `2f872a54`. This call did have a private inode, and that has [since been mended](../bugs/calls-went-by-a-removed-directorys-dentry.md#a-false-enoent-for-a-private-inode).
 
 ## Why writes of 4 KiB look slower
 
