@@ -32,11 +32,14 @@ pub(super) struct Origin {
     pub began: Instant,
     /// Whether it takes a directory back from a node that has taken it away. Otherwise it fails as [`Error::Contended`].
     pub insists: bool,
+    /// Whether its other directory is one that the asker has to itself. To own that would make it pass for shared, and its
+    /// node's next renames would then gather every directory that they lead to at one owner.
+    pub borrows: bool,
 }
 
 impl Origin {
     pub fn insisting() -> Self {
-        Self { forwarded: None, began: env::now(), insists: true }
+        Self { forwarded: None, began: env::now(), insists: true, borrows: false }
     }
 }
 
@@ -113,7 +116,7 @@ impl Fs {
                 env::reached("a call left a directory to the node that had taken it");
                 return Err(Error::Contended);
             }
-            let Some(guards) = self.try_lock_inodes(&keys, origin.began).await? else { continue };
+            let Some(guards) = self.try_lock_inodes(&keys, origin).await? else { continue };
             let mut scope = Scope {
                 targets: [None; N],
                 encloses: [false; N],
@@ -211,37 +214,39 @@ impl Fs {
 
     /// Takes the locks of inodes in their order, however often it has to start again.
     pub(super) async fn lock_inodes(&self, locks: &[(Key, Mode)]) -> Result<Vec<Guard>> {
-        let began = env::now();
+        let origin = Origin::insisting();
         loop {
-            if let Some(guards) = self.try_lock_inodes(locks, began).await? {
+            if let Some(guards) = self.try_lock_inodes(locks, origin).await? {
                 return Ok(guards);
             }
         }
     }
 
-    /// Takes the locks of inodes in their order, for a call that `began` then. `None` if it has had to let go.
+    /// Takes the locks of inodes in their order. `None` if it has had to let go.
     ///
     /// A directory whose link is prepared is held while its parent is waited for, whichever comes first in that
     /// order. So whoever wants two directories lets go of all after a while: after as long as the call has taken so
     /// far, so that an old call outlasts the young ones. And since one of the directories may be serving other nodes,
     /// it first fetches each lock with nothing held.
-    async fn try_lock_inodes(&self, locks: &[(Key, Mode)], began: Instant) -> Result<Option<Vec<Guard>>> {
+    async fn try_lock_inodes(&self, locks: &[(Key, Mode)], origin: Origin) -> Result<Option<Vec<Guard>>> {
+        let Origin { began, borrows, .. } = origin;
         let is_directory = |key| matches!(Lock::from_key(key), Some(Lock::File(file)) if file.is_directory());
         if locks.iter().filter(|(key, _)| is_directory(*key)).count() < 2 {
             return self.unless_blocked(locks, self.locks.lock_all(locks)).await.map(Some);
         }
         let is_old = began.elapsed() >= PATIENCE;
         let missing = locks.iter().filter(|(key, mode)| is_old || self.locks.holds(*key) < Some(*mode));
-        try_join_all(missing.map(|&(key, mode)| self.fetch(key, mode))).await?;
+        try_join_all(missing.map(|&(key, mode)| self.fetch(key, mode, borrows))).await?;
         let guards = env::timeout(began.elapsed().max(PATIENCE), self.locks.lock_all(locks)).await;
         let let_go = |_: &_| env::reached("a caller let go of one directory to wait for another");
         Ok(guards.inspect_err(let_go).ok().transpose()?)
     }
 
     /// Brings a lock here. A directory that is in demand is owned too, or the next node in its queue would take it.
-    async fn fetch(&self, key: Key, mode: Mode) -> Result<()> {
+    async fn fetch(&self, key: Key, mode: Mode, is_borrowed: bool) -> Result<()> {
         if let (Some(Lock::File(dir)), Mode::Exclusive) = (Lock::from_key(key), mode)
             && dir.is_directory()
+            && !is_borrowed
             && Box::pin(self.owner_of(dir, TRIES_MAX)).await.is_ok()
         {
             return Ok(());

@@ -78,7 +78,7 @@ impl Fs {
 
     async fn run_convoy(&self, provisional: &Provisional<'_>, name @ (dir, to): &Name) -> Result<()> {
         self.room_to_free().await?;
-        let origin = Origin { forwarded: None, began: env::now(), insists: false };
+        let origin = Origin { insists: false, ..Origin::insisting() };
         let mut scope = self.lock_names(provisional, [(*dir, &**to); 2], origin).await?;
         let mut members = Vec::new();
         for member in self.next_convoy(name) {

@@ -174,8 +174,14 @@ impl Fs {
         guess: Option<Target>,
         caller: &Credentials,
     ) -> Result<Renamed> {
-        let origin =
-            Origin { forwarded: Some((id, Order::forwarded(id))), began: env::now(), insists: false };
+        let borrows =
+            matches!(call, Call::Rename { joins: false, .. }) && guess.is_some_and(|it| !it.is_directory());
+        let origin = Origin {
+            forwarded: Some((id, Order::forwarded(id))),
+            began: env::now(),
+            insists: false,
+            borrows,
+        };
         let guess = guess.filter(|guess| self.is_plausible(guess.file));
         if let (Some(_), (dir, name)) = (guess, &call.names()[0]) {
             self.directories.hints.note(*dir, name, guess);

@@ -43,3 +43,27 @@ fn a_scratch_directory_on_a_slow_disk_gets_an_owner_and_keeps_it() {
         assert!(served >= 100, "only {served} of the others' 150 changes went through an owner");
     });
 }
+
+#[test]
+fn a_node_that_publishes_from_its_own_directory_into_two_leaves_each_its_owner() {
+    on_volume(256 * MIB, async |rig| {
+        let (first, publisher, one) = owned_directory(rig).await;
+        let second = rig.mount().await;
+        let other = publisher.run(async |fs| mkdir(fs, fs.root(), "other").await).await;
+        for (owner, dir) in [(&first, one), (&second, other)] {
+            owner.run(async move |fs| put(fs, dir, "latest", b"old").await.unwrap()).await;
+        }
+        let publish = publisher.run(async move |fs| {
+            let own = mkdir(fs, fs.root(), "own").await;
+            for dir in [one, other, one, other] {
+                put(fs, own, "part", b"new").await.unwrap();
+                // At first its owner has that file, so the rename is forwarded.
+                find(fs, dir, "latest").await;
+                fs.rename(own, b"part", dir, b"latest", allmend_fs::Rename::Replace).await.unwrap();
+            }
+        });
+        publish.await;
+        let served = |owner: &Node| serde_json::json!(owner.fs().stats())["fs"]["changes_served"].as_u64();
+        assert_eq!([served(&first), served(&second)], [Some(2); 2]);
+    });
+}
