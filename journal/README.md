@@ -17,6 +17,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [rejoining](decisions/rejoining.md): a mount that outlives its node: the model's rules, what a job is, and what keeps jobs from failing.
 - [file-handles](decisions/file-handles.md): node ids that lead to their files on every node, and what it took for ids to come back.
 - [gateways](decisions/gateways.md): NFS-Ganesha and Samba on a node that can die, listings while jobs publish, 32-bit programs and `updatedb`.
+- [after-a-fault](decisions/after-a-fault.md): where the waits go, a successor's first seconds, and why jobs are still barred.
 - [early-fences](decisions/early-fences.md): a node that will rejoin states a short patience and lease, and more when it is late.
 - [crowds](decisions/crowds.md): a thousand nodes: unrest, witnesses, a clerk, one reset for all, and 2,048 slots.
 - [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.

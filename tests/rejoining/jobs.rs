@@ -304,6 +304,25 @@ while True: pages[0] = 1; time.sleep(0.001)",
 }
 
 #[test]
+fn nor_if_its_node_hears_only_later_that_its_last_heartbeat_had_landed() {
+    let rig = Rig::new(&[]);
+    rig.put("texture", "old");
+    let reader = rig.job(
+        "pages = mmap.mmap(os.open('texture', os.O_RDONLY), 0, prot=mmap.PROT_READ); pages[0]; pause(); say(pages[:])",
+    );
+    rig.set_failpoints("cluster.heartbeat.after_write stop");
+    rig.node(0).wait_for_failpoint("cluster.heartbeat.after_write");
+    rig.replace_node(Fault::Cut, || {
+        rig.put("texture", "new");
+        rig.node(0).signal_node(crate::common::Signal::CONT);
+        // For the watchdog to look at the lease again.
+        std::thread::sleep(allmend_cluster::Timing::LEASE_MARGIN);
+    });
+    reader.expect(&["b'new'"]);
+    rig.finish();
+}
+
+#[test]
 fn the_mount_dies_if_a_loser_cannot_be_kept_from_it() {
     let rig = Rig::new(&[]);
     rig.put("lost", "old");

@@ -35,7 +35,7 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::rc::Rc;
 
 use allmend_cluster::{Cluster, Timing};
-use allmend_env::random;
+use allmend_env::{now, random};
 use allmend_format::slot::WatchdogContact;
 use rustix::io::Errno;
 use rustix::process::{Pid, WaitOptions};
@@ -67,9 +67,13 @@ impl Watchdog {
         relief: Option<Relief<'_>>,
     ) -> io::Result<Self> {
         let abort = open_abort_file(connection)?;
-        let told = Rc::downgrade(board);
+        let (told, rejoins) = (Rc::downgrade(board), relief.is_some());
         cluster.on_lease_end(move |end, drop_time| {
-            told.upgrade().inspect(|board| board.set_lease(end, drop_time > Timing::DROP_TIME_FREE));
+            let Some(board) = told.upgrade() else { return };
+            // A heartbeat from before a pause gives a lease that is over already. No page is filled under it, so it must not
+            // undo the evidence that they went in time.
+            let end = if rejoins && end <= now() { end.min(board.notices().lease_end()) } else { end };
+            board.set_lease(end, drop_time > Timing::DROP_TIME_FREE);
         });
         let listener = listen(cluster).inspect_err(|error| {
             tracing::warn!(

@@ -1,0 +1,83 @@
+# Where the time goes after a fault
+
+## The problem
+
+With `--rejoin` at 40,000 operations a second on 64 nodes, two deaths should cost no wait over 0.5 s, and none over 50 ms for untouched files. Kills cost 0.9 to 1.9 s, and nobody knew why.
+
+The floor is 450 ms from the last heartbeat: a lease of 250 ms and its margin. For an untouched file it is the roll call's verdict on a silent keeper, three or four rounds of at least 8 ms.
+
+## The trace
+
+A throwaway build logged each view, and each call, request, wait for a lock or a peer, downconvert and takeover that was slow, on one clock. A script gave each of the bench's slow calls its longest request.
+
+    allmend measure --rejoin --fault kill --every 5 --down 2 -- --rate 40000 --warm-up 6s -d 10s
+
+On 32 cores whose host was busy. Three of six runs had fallen behind by seconds before their first fault, and are left out.
+
+| ms after the fault | four kills | two pauses of 2 s |
+|---|--:|--:|
+| both suspected | 10 to 23 | 238, 244 |
+| both gone from the view | 392 to 451 | 439, 447 |
+| the successors serve | 584 to 742 | 2,179, 2,286 |
+| the longest wait | 291 to 1,452 | 567, 1,720 |
+| which ended at | 1,117 to 2,319 | 610, 4,274 |
+
+**The recovery was at its floor. The longest waits began after it, once the successors served.** I had looked for locks that the dead held, and for a second death when the bench replaces a barred mount. There was neither.
+The slow requests were lookups that waited for no lock and no peer.
+
+## A successor's first seconds
+
+Six nodes with warm caches showed the same on one busy machine. A successor did three things for each inode that it had inherited, and fell behind its own jobs:
+
+| It did | Now |
+|---|---|
+| One call of its own, through a pool of threads, to see the inode's mode at its first use. Another for each directory, to expire its names. | One call does both for 2,048 inodes, before any program is let in. |
+| It fetched two locks for every directory at once, and climbed to the root from each. After any half-made change it walked to each, on a new thread. | Working and open directories come first, any other when a call names it, and the rest at 400 a second. Only a failed `rename` causes walks, in its two directories. |
+| It said that it served, and then kept every path waiting 200 ms for its predecessor's late replies. | That time counts from the predecessor's end, and so mostly passes during the join. |
+
+Two stalls of a new member, which keeps locks for others at once, went too. Its probe of the kernel, which forks, comes before the join. And its table of descriptors is grown before there is a second thread.
+
+| Six nodes at 3,750 a second, two killed; one run each, at a load of 400 | before | after |
+|---|--:|--:|
+| the successors' slow requests and waits within 3 s of the kill | 2,255 | 63 |
+| the longest wait, ms | 2,916 | 1,001 |
+| which ended at | 3,800 | 1,016, before they served |
+| the successors serve after | 783, 907 | 1,293 |
+
+So a successor serves later, and then keeps up. The parts were not measured one by one, **and 64 nodes were not measured again.**
+
+## Untouched files: still missed
+
+Ten nodes at 1,500 a second on two cores, two paused, five times. In four the longest wait was 439 to 505 ms, and that for an untouched file 116 to 310. In the fifth the machine starved a third node.
+Those calls wait for cold locks whose keepers are silent, or have just joined. Rounds were 8 to 27 ms long, and up to 49, since nodes on busy cores do answer that late.
+
+| Tried or weighed | Outcome |
+|---|---|
+| Rounds that shrink by half in 3 s ("Let the roll call's rounds shrink by half in 3 s") | 12 simulated nodes that stall for up to 100 ms went on making 8 needless takeovers a second, where they had made none. It helps only just after a rush. Reverted. |
+| Telling other nodes of a verdict | At this load each meets the silent keeper within about 25 ms by itself. Not built. |
+| A heartbeat every 50 ms on a busy node, and a lease of 200 ms | A silent node is suspected after 250 ms and has a notice of 180, so that gains 20 ms. Not built. |
+| A node keeps no locks until it serves | It needs a new state in the view. Not built, and the next thing to try. |
+
+## Barred jobs
+
+`torture --rejoin --nodes 17`, on four to six cores of a machine with a load of 120 to 440. Each victim is hit about once in a second of its life, so a render meets several faults.
+
+| Build | fences and kills | renders that met one | failed | an old page | not durable | half made |
+|---|--:|--:|--:|--:|--:|--:|
+| before | 162 | 191 | 9 | 4 | 5 | 2 |
+| before, with the successor above | 374 | 484 | 31 | 18 | 11 | 8 |
+| 1 and 2, unoptimised | 328 | 375 | 16 | 1 | 10 | 7 |
+| 1 to 3 | 371 | 524 | 43 | 12 | 24 | 16 |
+| before, sharing its cores with the next row | 438 | 330 | 51 | 28 | 13 | 14 |
+| 1 to 3 | 429 | 316 | 67 | 23 | 22 | 26 |
+
+No job lost anything in silence, no mount hung, and no upgrade failed a job. **The aim of 1% is missed, and these runs show no gain.** Load decides more than the build does.
+
+1. The watchdog lists the files whose pages it could not drop in time. One dirty page had counted against every mapper of a changed file.
+2. A write to a file that has long been open is committed at once, and not after 5 ms.
+3. A change that has waited for the disk is not begun if the node has stopped meanwhile.
+4. I took 1 for the cause of all old pages, and they stayed: whole nodes at a time, after cuts and pauses only. One way to that: a heartbeat whose answer came after the fault gave a lease that was already over, and that erased the watchdog's evidence. It no longer does. This has a test, and no run yet.
+
+In the last pair the new build has more changes in doubt. It also has creates and renames that skip their lookup. A guess, not checked: that lookup used to wait for a silent owner before anything was begun.
+
+What is left is a change under way, which fails since nobody knows whether it landed. To get under 1%, a successor must find out, from the end of its predecessor's journal and from the owner's receipts, and carry out again what did not.
