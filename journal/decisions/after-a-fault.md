@@ -70,14 +70,15 @@ Those calls wait for cold locks whose keepers are silent, or have just joined. R
 | 1 to 3 | 371 | 524 | 43 | 12 | 24 | 16 |
 | before, sharing its cores with the next row | 438 | 330 | 51 | 28 | 13 | 14 |
 | 1 to 3 | 429 | 316 | 67 | 23 | 22 | 26 |
+| 1 to 4, unoptimised | 327 | 307 | 29 | 6 | 13 | 16 |
 
 No job lost anything in silence, no mount hung, and no upgrade failed a job. **The aim of 1% is missed, and these runs show no gain.** Load decides more than the build does.
 
 1. The watchdog lists the files whose pages it could not drop in time. One dirty page had counted against every mapper of a changed file.
 2. A write to a file that has long been open is committed at once, and not after 5 ms.
 3. A change that has waited for the disk is not begun if the node has stopped meanwhile.
-4. I took 1 for the cause of all old pages, and they stayed: whole nodes at a time, after cuts and pauses only. One way to that: a heartbeat whose answer came after the fault gave a lease that was already over, and that erased the watchdog's evidence. It no longer does. This has a test, and no run yet.
+4. I took 1 for the cause of all old pages, and they stayed: whole nodes at a time, after cuts and pauses only. One way to that: a heartbeat whose answer came after the fault gave a lease that was already over, and that erased the watchdog's evidence. It no longer does. The six of the last run were not traced.
 
-In the last pair the new build has more changes in doubt. It also has creates and renames that skip their lookup. A guess, not checked: that lookup used to wait for a silent owner before anything was begun.
+In the pair that shared its cores, the new build has more changes in doubt. It also has creates and renames that skip their lookup. A guess, not checked: that lookup used to wait for a silent owner before anything was begun.
 
 What is left is a change under way, which fails since nobody knows whether it landed. To get under 1%, a successor must find out, from the end of its predecessor's journal and from the owner's receipts, and carry out again what did not.
