@@ -16,6 +16,7 @@
 //! | `format-2-checksums` | `checksums` in roots and in leaves, some of them unknown, and a file whose data fails one |
 //! | `format-2-trash` | `trash`, and one on `attic` that has a tree, and a name of a file that has another |
 //! | `format-2-trash-half-repaired` | those with the mark of an unfinished repair |
+//! | `format-2-flags` | `file-flags`, and files that have each |
 //! | `format-2-wide` | over 1,024 slots, the traits of `racks`, and the terms of `early-fences` |
 //!
 //! When the format gains a feature, teach `freeze_a_volume` to use it, and add a volume:
@@ -206,6 +207,9 @@ fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
             farm.shell(REMOVE_DAMAGED);
         }
         assert_eq!(farm.shell(LIST), fs::read_to_string(image.with_extension("txt")).unwrap(), "{image:?}");
+        if image.file_name().unwrap().to_str().unwrap().contains("flags") {
+            assert_eq!(farm.shell("lsattr 0/empty 0/unwritten | tr -d -"), "i 0/empty\nadA 0/unwritten\n");
+        }
         if image.to_str().unwrap().contains("quotas") {
             assert_eq!(
                 farm.shell("df --output=size,itotal,iused 0/shots | tail -1 | xargs"),
@@ -252,6 +256,7 @@ fn freeze_a_volume() {
 
     farm.shell(BEFORE_HOLES);
     farm.shell(POPULATE);
+    farm.shell("chattr +i 0/empty; chattr +adA 1/unwritten");
     farm.must(["quota", "set", farm.path(0, "shots").to_str().unwrap(), "--bytes", "50M", "--files", "1000"]);
     let attic = farm.path(0, "attic");
     fs::create_dir(&attic).unwrap();
