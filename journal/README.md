@@ -128,6 +128,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [speeds with caches](checks/speeds-with-caches.md): trusted names and the node's cache beside `4eb8f01` and MooseFS, and a series that a busy host spoiled.
 - [scale](checks/scale-up-to-4eb8f01.md): 16 machines, 512 nodes, ten million files and an aged volume, and [a plot of the faults](checks/plots/scale-faults.svg).
 - [torture](checks/torture-up-to-4eb8f01.md): every long run, and each change to the checker.
+- [torture-after-4eb8f01](checks/torture-after-4eb8f01.md): the long runs since, and an hour that failed by two calls.
 - [campaigns](checks/campaigns-up-to-4eb8f01.md): millions of the simulator's seeds, and what they found.
 - [promises taken back](checks/promises-taken-back-at-548bb41.md): where the documents once contradicted the promises.
 - The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md), [a984afa](checks/promise-check-a984afa.md), [ae50688](checks/promise-check-ae50688.md) and [b1045b87](checks/promise-check-b1045b87.md).
