@@ -80,6 +80,20 @@ need_promtool() {
     rm -rf "$work"
 }
 
+# It must be of the compiler's own LLVM. rustup has that one, and so has conda-forge.
+need_profdata() {
+    local version own
+    version=$(rustc -vV | sed -n 's/^LLVM version: //p')
+    own=$(rustc --print target-libdir)/../bin
+    if [[ ! -x $own/llvm-profdata ]] && command -v micromamba >/dev/null; then
+        own=$target/tools/llvm-$version/bin
+        [[ -x $own/llvm-profdata ]] ||
+            micromamba create --quiet --yes --prefix "${own%/bin}" --channel conda-forge "llvm-tools=$version"
+    fi
+    [[ -x $own/llvm-profdata ]] || rustup component add llvm-tools
+    PATH=$own:$PATH
+}
+
 # need_crate NAME VERSION: a program from crates.io.
 need_crate() {
     grep -qs "^\"$1 $2 " "$target/tools/.crates.toml" ||
