@@ -9,7 +9,11 @@ use std::time::Duration;
 use crate::callers::procfs;
 
 /// A wait is short if it ends within this time.
-pub const SHORT_WAIT: Duration = Duration::from_micros(120);
+const SHORT_WAIT: Duration = Duration::from_micros(120);
+
+/// The same for a thread that has the node to itself. It allows for processors that are slow to wake, as a virtual machine's
+/// are, and for a round trip to the disk. Among many callers such waits would add up to polling all the time.
+const SHORT_WAIT_ALONE: Duration = Duration::from_micros(500);
 
 /// How many short waits in a row start polling.
 const STREAK_MIN: u32 = 16;
@@ -20,7 +24,8 @@ const LOAD_PERIOD: u32 = 256;
 pub struct Polling {
     processors: usize,
     streak: u32,
-    pub is_on: bool,
+    short_wait: Duration,
+    is_on: bool,
 }
 
 impl Polling {
@@ -28,13 +33,20 @@ impl Polling {
         Self {
             processors: std::thread::available_parallelism().map_or(0, usize::from),
             streak: 0,
+            short_wait: SHORT_WAIT,
             is_on: false,
         }
     }
 
+    /// For how long to poll before sleeping.
+    pub fn patience(&self) -> Duration {
+        if self.is_on { self.short_wait } else { Duration::ZERO }
+    }
+
     /// Notes how long the node has just waited for a request.
-    pub fn waited(&mut self, wait: Duration) {
-        if wait >= SHORT_WAIT {
+    pub fn waited(&mut self, wait: Duration, has_one_caller: bool) {
+        self.short_wait = if has_one_caller { SHORT_WAIT_ALONE } else { SHORT_WAIT };
+        if wait >= self.short_wait {
             (self.streak, self.is_on) = (0, false);
             return;
         }
@@ -43,5 +55,20 @@ impl Polling {
             // The node and its caller need one each, even if the caller is asleep just now.
             self.is_on = procfs::runnable_threads().is_some_and(|threads| threads.max(2) <= self.processors);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn slow_wake_ups_make_a_streak_only_for_a_caller_that_is_alone() {
+        let streak = |has_one_caller| {
+            let mut polling = Polling::new();
+            (0..STREAK_MIN).for_each(|_| polling.waited(2 * SHORT_WAIT, has_one_caller));
+            polling.streak
+        };
+        assert_eq!([false, true].map(streak), [0, STREAK_MIN]);
     }
 }

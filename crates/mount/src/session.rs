@@ -25,7 +25,7 @@ use crate::callers::procfs::Procfs;
 use crate::device::Device;
 use crate::device::probe::probe;
 use crate::mountpoint::{Kind, Mountpoint};
-use crate::polling::{Polling, SHORT_WAIT};
+use crate::polling::Polling;
 use crate::rejoin::heir::Heir;
 use crate::rejoin::link::{Exit, Link};
 use crate::threads::{self, spawn_blocking};
@@ -337,7 +337,7 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
                 std::task::Poll::Pending => {
                     let idle_since = now();
                     let stay_awake = async {
-                        while polling.is_on && idle_since.elapsed() < SHORT_WAIT {
+                        while idle_since.elapsed() < polling.patience() {
                             yield_now().await;
                         }
                         std::future::pending().await
@@ -347,7 +347,7 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
                         request = next => request,
                         never = stay_awake => never,
                     };
-                    polling.waited(idle_since.elapsed());
+                    polling.waited(idle_since.elapsed(), device.has_one_caller());
                     turn_end = now() + TURN;
                     request
                 }

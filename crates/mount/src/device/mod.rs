@@ -115,7 +115,12 @@ impl Device {
         self.requests.allow_threads(Means { device, offers: offers.clone(), note_request });
     }
 
-    /// Has them read no more. Call it when [`Self::receive`] will not be called again.
+    /// Whether all requests have come from one thread lately.
+    pub fn has_one_caller(&self) -> bool {
+        self.requests.has_one_caller()
+    }
+
+    /// Has the responders read no more. Call it when [`Self::receive`] will not be called again.
     pub fn end_responders(&self) {
         self.requests.end_spell();
     }

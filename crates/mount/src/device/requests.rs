@@ -118,7 +118,11 @@ impl Requests {
 
     /// Whether the event loop is to send even a large reply itself.
     pub fn needs_no_sender(&self) -> bool {
-        self.means.get().is_none() || self.workload.borrow().has_one_caller()
+        self.means.get().is_none() || self.has_one_caller()
+    }
+
+    pub fn has_one_caller(&self) -> bool {
+        self.workload.borrow().has_one_caller()
     }
 
     /// Notes that the event loop has itself sent so many `bytes` to the read with the number `unique`.
