@@ -279,6 +279,25 @@ fn a_trail_of_directories_is_fetched_together_and_kept_only_if_it_is_used() {
 }
 
 #[test]
+fn a_trail_that_was_slow_to_fetch_is_kept_for_a_walk_that_is_as_slow() {
+    on_volume(256 * MIB, async |rig| {
+        let (maker, visitor) = (rig.mount().await, rig.mount().await);
+        let next = maker.run(async |fs| mkdir(fs, mkdir(fs, fs.root(), "first").await, "next").await).await;
+        sleep(Duration::from_secs(4)).await;
+        allmend_env::sim::set_link_delay(maker.host, visitor.host, Duration::from_millis(60));
+        let visit = visitor.run(async move |fs| {
+            let is_held = || fs.locks().holds(Lock::File(next).key()).is_some();
+            fs.getattr(find(fs, fs.root(), "first").await.unwrap()).await.unwrap();
+            sleep(Duration::from_millis(600)).await;
+            assert!(is_held());
+            sleep(Duration::from_secs(2)).await;
+            assert!(!is_held());
+        });
+        visit.await;
+    });
+}
+
+#[test]
 fn a_walk_in_order_finds_its_locks_fetched_and_one_at_random_fetches_none() {
     on_volume(256 * MIB, async |rig| {
         let (maker, walker) = (rig.mount().await, rig.mount().await);

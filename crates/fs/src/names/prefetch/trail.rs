@@ -13,8 +13,11 @@ use allmend_locks::Mode;
 
 use crate::{Fs, Lock};
 
-/// How long a directory that was fetched ahead is kept without being used.
-const UNUSED_MAX: Duration = Duration::from_millis(100);
+/// A directory that was fetched ahead is kept, unused, for so many times as long as that took. A walk is as much slower on a
+/// crowded farm as a fetch is, and to fetch everything twice would keep it crowded.
+const KEPT_FETCHES: u32 = 16;
+const KEPT_MIN: Duration = Duration::from_millis(100);
+const KEPT_MAX: Duration = Duration::from_secs(2);
 
 impl Fs {
     /// Starts fetching the directories of `trail` side by side.
@@ -29,11 +32,11 @@ impl Fs {
     /// Fetches `dir`, and gives its lock up again unless it is soon used. If this node died, other nodes
     /// would have to wait for every lock that it had.
     async fn warm_briefly(self: Rc<Self>, dir: FileId) {
-        let fs = self.this.clone();
+        let (fs, began) = (self.this.clone(), env::now());
         if self.warm(dir).await {
             env::reached("a directory was fetched ahead on a trail");
         }
-        env::sleep(UNUSED_MAX).await;
+        env::sleep((began.elapsed() * KEPT_FETCHES).clamp(KEPT_MIN, KEPT_MAX)).await;
         let Some(fs) = fs.upgrade() else { return };
         if fs.inodes.borrow().get(&dir).is_some_and(|inode| !inode.is_cached_above.get()) {
             fs.locks.forget(Lock::File(dir).key());
