@@ -34,6 +34,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [lock-keepers](decisions/lock-keepers.md): a sector for each partition says who last kept it.
 - [lock-handoff](decisions/lock-handoff.md): a grant goes down a chain of three keepers.
 - [wake-ups](decisions/wake-ups.md): what the farm's tail is made of, and the variants that did not shorten it.
+- [the-farms-tail](decisions/the-farms-tail.md): why the p99 is 10 ms, why a backlog stays, and polling on a machine that wakes slowly.
 - [cost-of-an-operation](decisions/cost-of-an-operation.md): where an operation's microseconds go, the floor, and what each change took away.
 - [file-ids](decisions/file-ids.md): an id names its creator, so a create sends no message.
 - [hot-directories](decisions/hot-directories.md): the plain lock, ranges of names and a holder, all built and measured.
@@ -151,6 +152,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 [docs/known-issues.md](../docs/known-issues.md) says what is left of each.
 
+- [A call waited half a second for an absence that had ended](bugs/a-made-name-was-waited-out-as-absent.md)
 - [Two tests fail on Linux 6.18](bugs/two-tests-fail-on-linux-6-18.md)
 - [On Linux 6.18, io_uring read the same bytes again and again](bugs/a-ring-read-on-from-its-start.md)
 - [A change showed on another node before it showed on its own](bugs/a-change-showed-elsewhere-before-at-home.md)

@@ -28,6 +28,6 @@ Trails take a sixth off the tail. Keeping locks together was expected to save a 
 
 **A trail can hold what the node never touches,** and then a death would stall it. As first built, a node that merely created a file beside an only
 subdirectory held that for good. So a trail is followed only from a directory that is being read and has not changed for 3 s, takes no lock that is in
-use, and is given back after 100 ms if nothing has entered it.
+use, and is given back after 100 ms if nothing has entered it, or [later on a crowded farm](the-farms-tail.md#a-backlog-feeds-itself).
 
 The ids travel with the lock, so they are lost when all nodes unmount. A trail is then found a step at a time, which overlaps the kernel's lookups but not the locks.
