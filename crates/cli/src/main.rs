@@ -99,7 +99,6 @@ impl Command {
 }
 
 fn main() -> ExitCode {
-    process::ON.store(std::env::var_os("LIFO").is_some(), std::sync::atomic::Ordering::Relaxed);
     let filter = EnvFilter::try_from_env(process::LOG_FILTER).unwrap_or_else(|_| EnvFilter::new("info"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)

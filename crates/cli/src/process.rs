@@ -14,39 +14,7 @@ pub const LOG_FILTER: &str = "ALLMEND_LOG";
 /// A node is woken for a few microseconds at a time, and mostly waits for memory. This allocator keeps the heap in huge pages,
 /// and uses large buffers again. See `journal/decisions/cost-of-an-operation.md`.
 #[global_allocator]
-static ALLOCATOR: Lifo = Lifo;
-struct Lifo;
-use std::alloc::{GlobalAlloc, Layout};
-use std::cell::Cell;
-pub static ON: std::sync::atomic::AtomicBool = std::sync::atomic::AtomicBool::new(false);
-thread_local! { static BINS: [Cell<usize>; 48] = const { [const { Cell::new(0) }; 48] }; }
-#[inline]
-fn class(l: Layout) -> Option<(usize, Layout)> {
-    let s = l.size();
-    if s > 8192 || l.align() > 16 { return None; }
-    let (c, r) = if s <= 128 { ((s + 15) / 16, (s + 15) & !15) } else {
-        let b = (s - 1).ilog2() as usize; let q = (s - 1) >> (b - 2);
-        (9 + (b - 7) * 4 + (q & 3), (q + 1) << (b - 2)) };
-    Some((c, Layout::from_size_align(r, 16).unwrap()))
-}
-#[allow(unsafe_code)]
-unsafe impl GlobalAlloc for Lifo {
-    #[inline(never)]
-    unsafe fn alloc(&self, l: Layout) -> *mut u8 { unsafe {
-        let Some((c, r)) = class(l) else { return mimalloc::MiMalloc.alloc(l) };
-        BINS.with(|b| { let h = b[c].get();
-            if h == 0 { return mimalloc::MiMalloc.alloc(r); }
-            let p = (h & ((1 << 56) - 1)) as *mut usize; b[c].set(*p); p.cast() })
-    } }
-    #[inline(never)]
-    unsafe fn dealloc(&self, p: *mut u8, l: Layout) { unsafe {
-        let Some((c, r)) = class(l) else { return mimalloc::MiMalloc.dealloc(p, l) };
-        BINS.with(|b| { let h = b[c].get();
-            if h >> 56 >= 16 || !ON.load(std::sync::atomic::Ordering::Relaxed) { return mimalloc::MiMalloc.dealloc(p, r); }
-            *p.cast::<usize>() = h; b[c].set(p as usize | ((h >> 56) + 1) << 56); })
-    } }
-    unsafe fn alloc_zeroed(&self, l: Layout) -> *mut u8 { unsafe { mimalloc::MiMalloc.alloc_zeroed(class(l).map_or(l, |c| c.1)) } }
-}
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// A large cluster takes more sockets than the usual 1,024 files.
 pub fn raise_file_limit() {

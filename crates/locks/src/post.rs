@@ -160,9 +160,6 @@ impl Post {
 
     /// Makes every batch urgent.
     pub(crate) fn tick(&mut self) {
-        static ON: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("LAZY").is_some());
-        static N: std::sync::atomic::AtomicU32 = std::sync::atomic::AtomicU32::new(0);
-        if *ON && N.fetch_add(1, std::sync::atomic::Ordering::Relaxed) % 16 != 0 { return; }
         for (to, Batch { pace, .. }) in &mut self.batches {
             if std::mem::replace(pace, Pace::Urgent) == Pace::Lazy {
                 self.urgent.push(*to);
