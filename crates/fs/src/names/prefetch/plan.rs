@@ -12,8 +12,8 @@ use allmend_format::item::{CONTENT, DirEntry};
 use super::order::Entry;
 use super::visits::{MISSES_KEPT, Misses};
 use super::walk::{FILES_PER_MISS, Intent, Item, SharedWalk};
+use crate::Fs;
 use crate::inode::tree::Tree;
-use crate::{Fs, Lock};
 
 /// How many entries are read under one guard.
 const PIECE_ENTRIES: usize = 4000;
@@ -93,7 +93,8 @@ impl Fs {
     ) -> Option<Vec<Item>> {
         let walks = &self.directories.walks;
         let (misses, is_listed) = walks.with(dir, |visit| (visit.misses[kind].clone(), visit.is_listed))?;
-        let size = self.shared_at_once(dir)?.fields().size.get();
+        let (size, unchanged_for) =
+            self.shared_at_once(dir).map(|it| (it.fields().size.get(), it.unchanged_for()))?;
         if !is_listed && size > misses.count as u64 * ENTRIES_PER_MISS {
             return None;
         }
@@ -110,8 +111,8 @@ impl Fs {
         if !is_listed && others.len() < FILES_MIN {
             return None;
         }
-        // There misses add up though nobody walks, and files go before they are used.
-        let is_hot = self.locks.is_sticky(Lock::File(dir).key());
+        // Where files come and go, misses add up though nobody walks.
+        let is_hot = unchanged_for < misses.first_at.elapsed();
         let usual = walk.borrow().orders[kind];
         let (files, rest) = match usual.explaining(&path, &others, MISSES_KEPT) {
             Some(order) => {

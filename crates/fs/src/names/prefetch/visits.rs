@@ -60,6 +60,7 @@ pub struct Misses {
     pub count: usize,
     /// The latest, in their order. A name is empty if the call had none.
     pub latest: Vec<(FileId, Box<[u8]>)>,
+    pub first_at: Instant,
     last_at: Instant,
 }
 
@@ -194,8 +195,8 @@ impl Visit {
         }
         let misses = &mut self.misses[usize::from(are_directories)];
         let wants_more = !are_directories && self.planned.take_if(|planned| *planned < deed).is_some();
-        if wants_more || misses.last_at.elapsed() > PAUSE_MAX {
-            *misses = Misses::default();
+        if wants_more || misses.count == 0 || misses.last_at.elapsed() > PAUSE_MAX {
+            *misses = Misses { first_at: env::now(), ..Misses::default() };
         }
         if misses.add(file, name) {
             walk.misses += 1;
