@@ -237,6 +237,8 @@ impl Lock<'_> {
         self.set_level(grant.mode.into());
         (self.entry.ticket, self.entry.epoch) = (request.ticket, epoch);
         self.entry.was_needed = request.urge != Urge::IfIdle;
+        // Or what has been fetched ahead would be evicted before what has been used and left behind.
+        self.entry.used |= !self.entry.was_needed;
         self.entry.pinned_elsewhere = grant.pinned_elsewhere;
         if !grant.void_readers.is_empty() {
             self.books.voids.readers.insert(self.key, grant.void_readers);

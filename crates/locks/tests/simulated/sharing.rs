@@ -249,6 +249,19 @@ fn a_walk_stays_within_bounds_and_spares_what_is_in_use() {
 }
 
 #[test]
+fn locks_that_were_fetched_ahead_outlast_those_that_a_walk_has_left_behind() {
+    story(3, async |farm, _| {
+        farm.cached_max.set(64);
+        let walker = farm.mount(Farm::host(3)).await.unwrap();
+        for id in 0..400 {
+            assert!(walker.can_try(key(id), Shared).await);
+            walker.touch(key(id.saturating_sub(16)), Shared).await;
+        }
+        assert_eq!(walker.locks.stats().grants, 400);
+    });
+}
+
+#[test]
 fn a_long_wait_names_its_cause() {
     story(3, async |_, nodes| {
         let held = nodes[0].lock(key(1), Exclusive).await;
