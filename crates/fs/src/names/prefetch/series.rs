@@ -1,6 +1,6 @@
 //! Prefetching in a directory that another node owns.
 //!
-//! Its entries are not here, and its owner is too busy to be asked for them. But a program that misses two files which one
+//! Its entries are not here, and its owner is too busy to be asked for them. But a program that misses a few files which one
 //! node has made in a row is likely to want the rest of that *series*, such as the frames of one job. So their creator is
 //! asked which those are. Their names come with their locks, and then no lookup needs the owner either.
 

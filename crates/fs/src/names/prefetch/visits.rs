@@ -24,6 +24,9 @@ const MISSES_MIN: usize = 2;
 /// How many of a directory's misses are kept, to tell their order from.
 pub const MISSES_KEPT: usize = 3;
 
+/// So many misses of files that were made in a row show a series. A job that polls frames has two now and then.
+const SERIES_MIN: usize = 3;
+
 /// While the files of a series keep being missed, its creator is asked again after so many.
 const SERIES_RETRY: usize = 16;
 
@@ -60,6 +63,8 @@ pub struct Misses {
     pub count: usize,
     /// The latest, in their order. A name is empty if the call had none.
     pub latest: Vec<(FileId, Box<[u8]>)>,
+    /// How many of the latest are of files that were made in a row.
+    in_a_row: usize,
     pub first_at: Instant,
     last_at: Instant,
 }
@@ -218,16 +223,16 @@ impl Misses {
         self.count >= MISSES_MIN && (self.count <= MISSES_KEPT || self.count.is_power_of_two())
     }
 
-    /// Whether the last two are of files that were made in a row, and that is news or worth another try.
     fn begin_a_series(&self) -> bool {
-        let mut pairs = self.latest.windows(2).rev().map(|pair| are_in_a_row(pair[0].0, pair[1].0));
-        pairs.next() == Some(true) && (pairs.next() != Some(true) || self.count.is_multiple_of(SERIES_RETRY))
+        self.in_a_row % SERIES_RETRY == SERIES_MIN
     }
 
     /// Returns false if `file` was the last one too.
     fn add(&mut self, file: FileId, name: &[u8]) -> bool {
-        if self.latest.last().is_some_and(|(last, _)| *last == file) {
-            return false;
+        match self.latest.last() {
+            Some((last, _)) if *last == file => return false,
+            Some((last, _)) if are_in_a_row(*last, file) => self.in_a_row += 1,
+            _ => self.in_a_row = 1,
         }
         if self.latest.len() == MISSES_KEPT {
             self.latest.remove(0);
