@@ -30,11 +30,17 @@ impl Order {
     /// may have begun anywhere. A shorter one would do that by chance too often, and must have begun at the start.
     pub fn explaining(self, path: &[Entry], others: &[Entry], convincing: usize) -> Option<Self> {
         let (first, last) = (path.first().filter(|_| path.len() >= convincing), path.last()?);
-        [self, Self::Listed, Self::Name, Self::Inode, Self::Birth].into_iter().find(|order| {
-            let precedes = |a: &Entry, b: &Entry| order.compare(a, b).is_lt();
-            let is_passed = |it: &Entry| precedes(it, last) && first.is_none_or(|first| precedes(first, it));
-            path.is_sorted_by(precedes) && !others.iter().any(is_passed)
-        })
+        // Each node's files lie together, so a few by different nodes are neighbours for no reason.
+        let is_of_one_node = path.iter().all(|it| it.file.creator() == last.file.creator());
+        let may_apply = |order: &Self| is_of_one_node || matches!(order, Self::Listed | Self::Name);
+        [self, Self::Listed, Self::Name, Self::Inode, Self::Birth].into_iter().filter(may_apply).find(
+            |order| {
+                let precedes = |a: &Entry, b: &Entry| order.compare(a, b).is_lt();
+                let is_passed =
+                    |it: &Entry| precedes(it, last) && first.is_none_or(|first| precedes(first, it));
+                path.is_sorted_by(precedes) && !others.iter().any(is_passed)
+            },
+        )
     }
 
     /// The files of the `entries` that come `after` one, or of all, in this order.
@@ -51,5 +57,26 @@ impl Order {
             Self::Inode => a.file.block().cmp(&b.file.block()),
             Self::Birth => (a.file.creator(), a.file.serial()).cmp(&(b.file.creator(), b.file.serial())),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use allmend_format::{BlockAddr, NodeId, Slot};
+
+    use super::*;
+
+    fn entry(name: u8, slot: u16, serial: u32) -> Entry {
+        let block = BlockAddr(1000 * u64::from(slot) + u64::from(serial));
+        let file = FileId::new(block, NodeId { slot: Slot(slot), generation: 1 }, serial);
+        Entry { position: name.into(), name: [name].into(), file }
+    }
+
+    #[test]
+    fn new_frames_of_different_nodes_are_no_path_to_the_old_ones() {
+        let old = [entry(1, 9, 2), entry(2, 9, 4)];
+        let explains = |path: [Entry; 2]| Order::default().explaining(&path, &old, 3).is_some();
+        assert!(explains([entry(8, 1, 2), entry(5, 1, 4)]));
+        assert!(!explains([entry(8, 1, 2), entry(5, 2, 4)]));
     }
 }
