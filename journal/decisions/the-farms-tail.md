@@ -63,6 +63,20 @@ Offered 85,000 a second, a quiet machine that makes 65,000 flat out did 45,000. 
 
 Those runs had one limit for all callers. With 500 µs, `farm` at 20,000 left 29% of the machine idle and not 36%, in one disturbed run. That is why only a lone caller gets it.
 
+## A build with a profile
+
+`scripts/build-tuned` builds twice, with training runs between. Busy, in alternate runs, in µs for an operation:
+
+| | The nodes' own code | The nodes in all | The driver, as a yardstick |
+|---|---|---|---|
+| `cargo build --release` | 255 / 281 / 275 | 382 / 437 / 446 | 65 / 73 / 73 |
+| `scripts/build-tuned` | 150 / 187 / 149 | 273 / 333 / 276 | 62 / 72 / 56 |
+
+By the yardstick that takes a third off their code, and 22% off all. The training includes `farm`, so other loads may gain less. On 64 nodes, with a tenth of the cores withheld, one run with a profile and a single codegen unit
+made 62,200 against 58,700 and 53,200, and its nodes took 358 µs against 407 and 425.
+
+It stays out of `cargo build`. A stored profile names functions by their codegen units, which any edit can renumber, and a single unit doubles the time of a build.
+
 ## Not kept
 
 | | Figures | |
@@ -71,9 +85,6 @@ Those runs had one limit for all callers. With 500 µs, `farm` at 20,000 left 29
 | Lazy lock messages wait 400 ms for company, and not 25 | Busy: 2.5 to 2.8 messages became 2.5 to 2.6. | The same. Both are in "Use freed blocks again at once, and let lazy messages wait longer". |
 | The code in huge pages | The nodes' 407 µs became 397, and with a profile 358 became 347. One run each, with a tenth of the cores withheld. | It needs the program on a file system with huge pages. |
 | Each node bound to one core | 66,900, against 58,700 and 53,200 in the same series. | It suggests that much of the nodes' time is cache misses after a move. A render machine has one node, and its render needs every core. |
-
-In that series a build with a profile and one codegen unit made 62,200, and its nodes took 358 µs against 407 and 425. `scripts/build-tuned` now makes a build with a profile. It stays out of `cargo build`, since a stored profile
-names functions by their codegen units, and a single unit doubles the time of a build.
 
 Lost on paper:
 
