@@ -42,6 +42,7 @@ pub(crate) struct Directories {
     pub accesses: owner::Accesses,
     listings: owner::Listings,
     lanes: owner::Lanes,
+    spread: owner::Spread,
     convoys: owner::Convoys,
     pending_requests: owner::PendingRequests,
     pub hushes: owner::Hushes,

@@ -134,6 +134,7 @@ impl Fs {
     /// Becomes the owner of both directories of a rename, and of those that it moves. If they were only locked, the
     /// next node to want one would take it, and no node would ever have all that a move needs.
     pub(super) async fn own_together(&self, names: Names<'_>) -> Result<()> {
+        self.directories.spread.note_tangle();
         let targets = names.into_iter().filter_map(|(dir, name)| self.directories.hints.guess(dir, name));
         let moved = targets.filter(|it| it.is_directory()).map(|it| it.file);
         let take = async |dir| {

@@ -41,6 +41,7 @@ pub(super) use convoy::Convoys;
 pub(super) use forward::Call;
 pub(super) use hush::Hushes;
 pub(super) use listing::Listings;
+pub(super) use ownership::Spread;
 pub(super) use pending_request::{Order, PendingRequests};
 pub(super) use receipt::{CallId, Lanes};
 pub(super) use route::{Reach, Routes, TRIES_MAX};

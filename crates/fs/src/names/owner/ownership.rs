@@ -1,15 +1,16 @@
 //! When a node becomes a directory's owner, and when it stops.
 //!
 //! An owner stays until the directory is idle, or until its load would be better served otherwise: by the one node
-//! that makes all the changes, or by a copy for each reader. Nothing here bears on what a call answers. Any node may
-//! own any directory whose lock it has, and stop at any moment.
+//! that makes all the changes, by a copy for each reader, or by a node that has no other busy directory. Nothing here bears on
+//! what a call answers. Any node may own any directory whose lock it has, and stop at any moment.
 
+use std::cell::Cell;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{self as env};
-use allmend_format::NodeId;
+use allmend_env::{self as env, Instant};
 use allmend_format::inode::Flag;
+use allmend_format::{FileId, NodeId};
 use allmend_locks::Mode;
 
 use crate::inode::txn::Edit;
@@ -22,6 +23,33 @@ pub(super) const LULL: Duration = Duration::from_millis(1500);
 
 /// A change this soon after another node's shows demand, even in a directory that is new.
 const AT_ONCE: Duration = Duration::from_millis(20);
+
+/// A directory is *busy* with so many changes between two of those looks. They take about a twentieth of the owner's thread.
+const BUSY_CHANGES: u64 = 200;
+
+/// Spreads busy directories over the nodes. Whichever node has come first would otherwise serve them all, on one thread.
+#[derive(Default)]
+pub struct Spread {
+    /// The busy directory that this node keeps, and when it was last found so.
+    kept: Cell<Option<(FileId, Instant)>>,
+    /// Until when it keeps all, since they trade names.
+    tangled_until: Cell<Instant>,
+}
+
+impl Spread {
+    pub fn note_tangle(&self) {
+        self.tangled_until.set(env::now() + LULL);
+    }
+
+    /// Notes that `dir` is busy, and says whether another node should have it.
+    fn sheds(&self, dir: FileId) -> bool {
+        let has_another = self.kept.get().is_some_and(|(kept, at)| kept != dir && at.elapsed() < LULL / 2);
+        if !has_another {
+            self.kept.set(Some((dir, env::now())));
+        }
+        has_another && self.tangled_until.get() <= env::now()
+    }
+}
 
 impl Shared {
     /// Stops being the directory's owner. The lock stays until somebody asks for it.
@@ -93,8 +121,18 @@ async fn own_until_idle(fs: Weak<Fs>, dir: Weak<Inode>) {
             return;
         };
         let (key, version) = (Lock::File(dir.id).key(), dir.block().version());
-        if seen.replace(version) != Some(version) {
+        let changes = seen.replace(version).map(|last: u64| version.wrapping_sub(last));
+        if changes != Some(0) {
             since = env::now();
+            let is_busy =
+                changes >= Some(BUSY_CHANGES) && dir.ownership.is_serving() && fs.locks.is_sticky(key);
+            if is_busy
+                && fs.directories.spread.sheds(dir.id)
+                && let Some(guard) = fs.as_owner(dir.id, Mode::Shared).await
+            {
+                env::reached("an owner gave up its second busy directory");
+                guard.set_sticky(false);
+            }
         } else if since.elapsed() >= LULL - LULL / 8
             && let Some(guard) = fs.locks.lock_cached(key, Mode::Shared)
         {

@@ -67,3 +67,25 @@ fn a_node_that_publishes_from_its_own_directory_into_two_leaves_each_its_owner()
         assert_eq!([served(&first), served(&second)], [Some(2); 2]);
     });
 }
+
+#[test]
+fn an_owner_gives_up_its_second_busy_directory() {
+    on_volume(256 * MIB, async |rig| {
+        let third = rig.mount().await;
+        let (owner, asker, one) = owned_directory(rig).await;
+        let other = asker.run(async |fs| mkdir(fs, fs.root(), "other").await).await;
+        owner.run(async move |fs| drop(create(fs, other, "first").await.unwrap())).await;
+        let churn = |(node, name): (&Node, &'static str)| {
+            node.run(async move |fs| {
+                let began = allmend_env::now();
+                for dir in [one, other].into_iter().cycle().take_while(|_| began.elapsed().as_secs() < 1) {
+                    drop(create(fs, dir, name).await.unwrap());
+                    fs.unlink(dir, name.as_bytes()).await.unwrap();
+                }
+                serde_json::json!(fs.stats())["fs"]["changes_served"].as_u64().unwrap()
+            })
+        };
+        let served = join_all([(&asker, "x"), (&third, "y")].map(churn)).await;
+        assert!(served.iter().sum::<u64>() > 50, "{served:?}");
+    });
+}
