@@ -8,7 +8,6 @@ use std::time::Duration;
 use allmend_env::sim::{self, Fault};
 use allmend_env::{Task, sleep};
 use allmend_fs::{Error, FileId, Interrupt, Rename, Renamed, Result};
-use futures::future::join_all;
 
 use super::owned_directory;
 use crate::rig::*;
@@ -73,8 +72,8 @@ impl Convoy {
     async fn expect_chain(mut self, failed: usize) {
         let (dir, made) = (self.dir, self.members.split_off(failed));
         let mut left = BTreeSet::from_iter(made.iter().map(|member| member.file).chain([self.replaced]));
-        for (file, outcome) in join_all(made.into_iter().map(async |it| (it.file, it.call.await))).await {
-            let renamed = outcome.unwrap();
+        for Member { file, call, .. } in made {
+            let renamed = call.await.unwrap();
             assert!(renamed.moved == file && left.remove(&renamed.other.unwrap()));
         }
         let kept = Vec::from_iter(self.members.iter().map(|member| member.file));
