@@ -1,10 +1,10 @@
-//! A connection's way out, and the *pump*: a thread that computes the digests of its large writes, and sends them.
+//! A connection's way out, and the *pump*: two threads that compute the digests of its large writes, and send them.
 //!
 //! To the fence, a pump is a longer piece of the socket's buffer. It has no session of its own, and decides nothing:
 //!
 //! - While it has anything to send, all else follows through it, so the order of PDUs stays.
 //! - It sends nothing once the connection has stopped it, nor after a pause of the node.
-//! - It is given little at a time, so that a commit or a heartbeat waits behind two large writes at most.
+//! - It is given little at a time, so that a commit or a heartbeat waits behind three large writes at most.
 
 use std::io::{self, IoSlice, Write};
 use std::net::TcpStream;
@@ -26,11 +26,13 @@ use super::Demand;
 use crate::wire::framing::{Digests, Outbox};
 use crate::wire::pdu::{HEADER_BYTES, Header};
 
-/// A pump takes another large write while it has less than this to send. So it has the next one at hand.
-const FULL_BYTES: usize = 3 << 19;
+/// A pump takes another large write while it has less than this to send. So each thread has the next one at hand.
+const FULL_BYTES: usize = 5 << 19;
+/// One sends, while the other digests what it will send next.
+const THREADS: usize = 2;
 /// It sends as soon as it has gathered this much, while the processor still has the bytes from their digest.
 const BATCH_BYTES: usize = 256 << 10;
-/// How long its thread may keep the socket open after the connection has ended.
+/// How long its threads may keep the socket open after the connection has ended.
 const WAIT_MAX: Duration = Duration::from_millis(10);
 
 /// The PDUs of a connection that have yet to reach its socket.
@@ -57,6 +59,8 @@ enum Job {
 struct Shared {
     /// It is locked during each send, none of which waits. After a failure it holds that.
     socket: Mutex<io::Result<Arc<TcpStream>>>,
+    /// A thread takes this before it lets go of the queue, so that jobs are sent in the order in which they were taken.
+    turn: Mutex<()>,
     unsent_bytes: AtomicUsize,
     deadline_nanos: AtomicU64,
     /// Notified when it is no longer full, or has failed.
@@ -123,17 +127,16 @@ impl Pump {
     /// It may send nothing until it is given a deadline.
     fn start(writer: &WriteHalf, digests: Digests) -> Option<Self> {
         let socket = Mutex::new(Ok(writer.share()?.into()));
-        let (unsent_bytes, deadline_nanos, change) = Default::default();
-        let shared = Arc::new(Shared { socket, unsent_bytes, deadline_nanos, change });
-        let ((jobs, queue), theirs) = (mpsc::channel(), shared.clone());
-        let work = move || {
-            if let Err(error) = theirs.work(&queue, Outbox::with_digests(digests)) {
-                *theirs.socket() = Err(error);
-                theirs.change.notify_one();
-            }
+        let (turn, unsent_bytes, deadline_nanos, change) = Default::default();
+        let shared = Arc::new(Shared { socket, turn, unsent_bytes, deadline_nanos, change });
+        let (jobs, queue) = mpsc::channel();
+        let queue = Arc::new(Mutex::new(queue));
+        let start = |_: &usize| {
+            let (shared, queue) = (shared.clone(), queue.clone());
+            threads::start("write disk", move || while shared.send_next(&queue, digests).is_some() {}).is_ok()
         };
-        threads::start("write disk", work).ok()?;
-        Some(Self { jobs, shared, last_used: now() })
+        let threads = (0..threads::worth_having(THREADS).max(1)).filter(start).count();
+        (threads > 0).then(|| Self { jobs, shared, last_used: now() })
     }
 
     fn unsent_bytes(&self) -> usize {
@@ -143,7 +146,7 @@ impl Pump {
     fn give(&mut self, job: Job) {
         self.last_used = now();
         self.shared.unsent_bytes.fetch_add(job.bytes(), SeqCst);
-        // If the thread has ended, the connection is about to hear why.
+        // If the threads have ended, the connection is about to hear why.
         _ = self.jobs.send(job);
     }
 }
@@ -170,37 +173,43 @@ impl Shared {
 
     async fn changed(&self) -> io::Result<()> {
         self.change.notified().await;
-        // The pump holds the lock only while it is well, and the event loop must not wait for a send.
+        // The event loop must not wait for a send. A thread that finds a failure there tells of it again.
         match self.socket.try_lock().as_deref() {
-            Ok(Err(error)) => Err(io::Error::new(error.kind(), error.to_string())),
+            Ok(Err(error)) => Err(copy_of(error)),
             _ => Ok(()),
         }
     }
 
-    fn work(&self, queue: &mpsc::Receiver<Job>, mut outbox: Outbox) -> io::Result<()> {
-        while let Ok(first) = queue.recv() {
-            let (mut next, mut bytes) = (Some(first), 0);
-            while let Some(job) = next {
-                bytes += job.bytes();
-                match job {
-                    Job::TakeOver(unsent) => outbox = unsent,
-                    Job::Send(header, data) => outbox.push(header, data),
-                }
-                next = if bytes < BATCH_BYTES { queue.try_recv().ok() } else { None };
+    /// Sends the next jobs of the `queue`. `None` once that is closed, or the pump has failed.
+    fn send_next(&self, queue: &Mutex<mpsc::Receiver<Job>>, digests: Digests) -> Option<()> {
+        let queue = queue.lock().ok()?;
+        let (mut next, mut outbox, mut bytes) = (Some(queue.recv().ok()?), Outbox::with_digests(digests), 0);
+        while let Some(job) = next {
+            bytes += job.bytes();
+            match job {
+                Job::TakeOver(unsent) => outbox = unsent,
+                Job::Send(header, data) => outbox.push(header, data),
             }
-            outbox.send_all(&mut &*self).now_or_never().expect("it blocks instead")?;
-            let before = self.unsent_bytes.fetch_sub(bytes, SeqCst);
-            if before >= FULL_BYTES && before - bytes < FULL_BYTES {
-                self.change.notify_one();
-            }
+            next = if bytes < BATCH_BYTES { queue.try_recv().ok() } else { None };
         }
-        Ok(())
+        let _turn = self.turn.lock().ok()?;
+        drop(queue);
+        if let Err(error) = outbox.send_all(&mut &*self).now_or_never().expect("it blocks instead") {
+            *self.socket() = Err(error);
+            self.change.notify_one();
+            return None;
+        }
+        let before = self.unsent_bytes.fetch_sub(bytes, SeqCst);
+        if before >= FULL_BYTES && before - bytes < FULL_BYTES {
+            self.change.notify_one();
+        }
+        Some(())
     }
 
     fn send(&self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
         loop {
             let locked = self.socket();
-            let socket = locked.as_ref().map_err(io::Error::kind)?.clone();
+            let socket = locked.as_ref().map_err(copy_of)?.clone();
             if now().as_nanos() >= self.deadline_nanos.load(SeqCst) {
                 return Err(io::Error::other("this node was paused with writes on their way"));
             }
@@ -211,6 +220,10 @@ impl Shared {
             await_room(&socket, WAIT_MAX);
         }
     }
+}
+
+fn copy_of(error: &io::Error) -> io::Error {
+    io::Error::new(error.kind(), error.to_string())
 }
 
 /// It blocks, and so is always ready.
