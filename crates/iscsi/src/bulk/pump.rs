@@ -27,7 +27,9 @@ use crate::wire::framing::{Digests, Outbox};
 use crate::wire::pdu::{HEADER_BYTES, Header};
 
 /// A pump takes another large write while it has less than this to send. So each thread has the next one at hand.
-const FULL_BYTES: usize = 5 << 19;
+fn full_bytes() -> usize {
+    allmend_env::knob!("FULL", 3) << 19
+}
 /// One sends, while the other digests what it will send next.
 const THREADS: usize = 2;
 /// It sends as soon as it has gathered this much, while the processor still has the bytes from their digest.
@@ -92,7 +94,7 @@ impl Outlet {
 
     /// Whether another large write should be issued now. If not, [`Self::advance`] returns once it should.
     pub fn has_room_for_bulk(&self) -> bool {
-        self.pump.as_ref().is_none_or(|pump| pump.unsent_bytes() < FULL_BYTES)
+        self.pump.as_ref().is_none_or(|pump| pump.unsent_bytes() < full_bytes())
     }
 
     /// Sends something, or waits for news of the pump, which may go on until `deadline`. It may be cancelled.
@@ -135,7 +137,9 @@ impl Pump {
             let (shared, queue) = (shared.clone(), queue.clone());
             threads::start("write disk", move || while shared.send_next(&queue, digests).is_some() {}).is_ok()
         };
-        let threads = (0..threads::worth_having(THREADS).max(1)).filter(start).count();
+        let threads = (0..threads::worth_having(THREADS.min(allmend_env::knob!("PUMPS", 1))).max(1))
+            .filter(start)
+            .count();
         (threads > 0).then(|| Self { jobs, shared, last_used: now() })
     }
 
@@ -200,13 +204,24 @@ impl Shared {
             return None;
         }
         let before = self.unsent_bytes.fetch_sub(bytes, SeqCst);
-        if before >= FULL_BYTES && before - bytes < FULL_BYTES {
+        if before >= full_bytes() && before - bytes < full_bytes() {
             self.change.notify_one();
         }
         Some(())
     }
 
+    /// Lends the pages of `bytes` to the socket. Unsound as it is: they may be reused while a broken connection has them.
+    fn splice(&self, bytes: &[u8]) -> io::Result<usize> {
+        let socket = self.socket().as_ref().map_err(copy_of)?.clone();
+        allmend_env::net::splice(&socket, bytes)
+    }
+
     fn send(&self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
+        let parts = match allmend_env::knob!("SPLICE", 0) {
+            0 => parts,
+            _ if parts[0].len() > 65536 => return self.splice(&parts[0]),
+            _ => &parts[..parts.iter().position(|it| it.len() > 65536).unwrap_or(parts.len())],
+        };
         loop {
             let locked = self.socket();
             let socket = locked.as_ref().map_err(copy_of)?.clone();
