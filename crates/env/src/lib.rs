@@ -44,13 +44,3 @@ pub fn is_simulated() -> bool {
     }
     false
 }
-
-/// A number from the environment, for an experiment.
-#[macro_export]
-macro_rules! knob {
-    ($name:literal, $default:expr) => {{
-        static VALUE: std::sync::LazyLock<usize> =
-            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
-        *VALUE
-    }};
-}

@@ -208,6 +208,7 @@ fn admit(
         return Err(io::Error::other(format!("{connections_max} are open already; see `ulimit -Hn`")));
     }
     stream.set_nonblocking(true)?;
+    stream.set_nodelay(true)?;
     // An initiator whose machine lost power would otherwise keep its thread for ever.
     sockopt::set_socket_keepalive(&stream, true)?;
     sockopt::set_tcp_keepidle(&stream, KEEPALIVE)?;
@@ -219,9 +220,8 @@ fn admit(
     let stopped = runtime.spawn(async move { stop.changed().await });
     let serve = move || {
         runtime.block_on(async {
-            let Ok(stream) = allmend_env::net::Stream::from_std(stream, peer) else { return };
-            let (mut reader, writer) = stream.into_split();
-            reader.trust_large_buffers();
+            let Ok(stream) = tokio::net::TcpStream::from_std(stream) else { return };
+            let (reader, writer) = stream.into_split();
             tokio::select! {
                 biased;
                 () = connection::serve(target, addresses, reader, writer) => {}

@@ -44,16 +44,12 @@ impl Fs {
         let Some(start) = unsent.filter(|start| start + stride.div_ceil(2) <= end) else { return };
         // The write-back will meet the same failure.
         _ = Box::pin(self.send_early(locked, start..end)).await;
-        let due = locked
-            .buffer
-            .borrow()
-            .as_ref()
-            .and_then(|it| it.early.iter().rev().nth(allmend_env::knob!("LEAD", LEAD_STRIDES)).cloned());
+        let due =
+            locked.buffer.borrow().as_ref().and_then(|it| it.early.iter().rev().nth(LEAD_STRIDES).cloned());
         // A file that is being read keeps the bytes, to bring its cache up to date.
         if let Some(early) = due
             && early.ended().await
             && locked.contents.borrow().is_none()
-            && allmend_env::knob!("KEEP", 0) == 0
         {
             Box::pin(let_go_of(self, locked, &early)).await;
         }

@@ -1,10 +1,10 @@
-//! A connection's way out, and the *pump*: two threads that compute the digests of its large writes, and send them.
+//! A connection's way out, and the *pump*: a thread that computes the digests of its large writes, and sends them.
 //!
 //! To the fence, a pump is a longer piece of the socket's buffer. It has no session of its own, and decides nothing:
 //!
 //! - While it has anything to send, all else follows through it, so the order of PDUs stays.
 //! - It sends nothing once the connection has stopped it, nor after a pause of the node.
-//! - It is given little at a time, so that a commit or a heartbeat waits behind three large writes at most.
+//! - It is given little at a time, so that a commit or a heartbeat waits behind two large writes at most.
 
 use std::io::{self, IoSlice, Write};
 use std::net::TcpStream;
@@ -26,15 +26,11 @@ use super::Demand;
 use crate::wire::framing::{Digests, Outbox};
 use crate::wire::pdu::{HEADER_BYTES, Header};
 
-/// A pump takes another large write while it has less than this to send. So each thread has the next one at hand.
-fn full_bytes() -> usize {
-    allmend_env::knob!("FULL", 3) << 19
-}
-/// One sends, while the other digests what it will send next.
-const THREADS: usize = 2;
+/// A pump takes another large write while it has less than this to send. So it has the next one at hand.
+const FULL_BYTES: usize = 3 << 19;
 /// It sends as soon as it has gathered this much, while the processor still has the bytes from their digest.
 const BATCH_BYTES: usize = 256 << 10;
-/// How long its threads may keep the socket open after the connection has ended.
+/// How long its thread may keep the socket open after the connection has ended.
 const WAIT_MAX: Duration = Duration::from_millis(10);
 
 /// The PDUs of a connection that have yet to reach its socket.
@@ -61,8 +57,6 @@ enum Job {
 struct Shared {
     /// It is locked during each send, none of which waits. After a failure it holds that.
     socket: Mutex<io::Result<Arc<TcpStream>>>,
-    /// A thread takes this before it lets go of the queue, so that jobs are sent in the order in which they were taken.
-    turn: Mutex<()>,
     unsent_bytes: AtomicUsize,
     deadline_nanos: AtomicU64,
     /// Notified when it is no longer full, or has failed.
@@ -94,7 +88,7 @@ impl Outlet {
 
     /// Whether another large write should be issued now. If not, [`Self::advance`] returns once it should.
     pub fn has_room_for_bulk(&self) -> bool {
-        self.pump.as_ref().is_none_or(|pump| pump.unsent_bytes() < full_bytes())
+        self.pump.as_ref().is_none_or(|pump| pump.unsent_bytes() < FULL_BYTES)
     }
 
     /// Sends something, or waits for news of the pump, which may go on until `deadline`. It may be cancelled.
@@ -129,18 +123,17 @@ impl Pump {
     /// It may send nothing until it is given a deadline.
     fn start(writer: &WriteHalf, digests: Digests) -> Option<Self> {
         let socket = Mutex::new(Ok(writer.share()?.into()));
-        let (turn, unsent_bytes, deadline_nanos, change) = Default::default();
-        let shared = Arc::new(Shared { socket, turn, unsent_bytes, deadline_nanos, change });
-        let (jobs, queue) = mpsc::channel();
-        let queue = Arc::new(Mutex::new(queue));
-        let start = |_: &usize| {
-            let (shared, queue) = (shared.clone(), queue.clone());
-            threads::start("write disk", move || while shared.send_next(&queue, digests).is_some() {}).is_ok()
+        let (unsent_bytes, deadline_nanos, change) = Default::default();
+        let shared = Arc::new(Shared { socket, unsent_bytes, deadline_nanos, change });
+        let ((jobs, queue), theirs) = (mpsc::channel(), shared.clone());
+        let work = move || {
+            if let Err(error) = theirs.work(&queue, Outbox::with_digests(digests)) {
+                *theirs.socket() = Err(error);
+                theirs.change.notify_one();
+            }
         };
-        let threads = (0..threads::worth_having(THREADS.min(allmend_env::knob!("PUMPS", 1))).max(1))
-            .filter(start)
-            .count();
-        (threads > 0).then(|| Self { jobs, shared, last_used: now() })
+        threads::start("write disk", work).ok()?;
+        Some(Self { jobs, shared, last_used: now() })
     }
 
     fn unsent_bytes(&self) -> usize {
@@ -150,7 +143,7 @@ impl Pump {
     fn give(&mut self, job: Job) {
         self.last_used = now();
         self.shared.unsent_bytes.fetch_add(job.bytes(), SeqCst);
-        // If the threads have ended, the connection is about to hear why.
+        // If the thread has ended, the connection is about to hear why.
         _ = self.jobs.send(job);
     }
 }
@@ -177,54 +170,37 @@ impl Shared {
 
     async fn changed(&self) -> io::Result<()> {
         self.change.notified().await;
-        // The event loop must not wait for a send. A thread that finds a failure there tells of it again.
+        // The pump holds the lock only while it is well, and the event loop must not wait for a send.
         match self.socket.try_lock().as_deref() {
-            Ok(Err(error)) => Err(copy_of(error)),
+            Ok(Err(error)) => Err(io::Error::new(error.kind(), error.to_string())),
             _ => Ok(()),
         }
     }
 
-    /// Sends the next jobs of the `queue`. `None` once that is closed, or the pump has failed.
-    fn send_next(&self, queue: &Mutex<mpsc::Receiver<Job>>, digests: Digests) -> Option<()> {
-        let queue = queue.lock().ok()?;
-        let (mut next, mut outbox, mut bytes) = (Some(queue.recv().ok()?), Outbox::with_digests(digests), 0);
-        while let Some(job) = next {
-            bytes += job.bytes();
-            match job {
-                Job::TakeOver(unsent) => outbox = unsent,
-                Job::Send(header, data) => outbox.push(header, data),
+    fn work(&self, queue: &mpsc::Receiver<Job>, mut outbox: Outbox) -> io::Result<()> {
+        while let Ok(first) = queue.recv() {
+            let (mut next, mut bytes) = (Some(first), 0);
+            while let Some(job) = next {
+                bytes += job.bytes();
+                match job {
+                    Job::TakeOver(unsent) => outbox = unsent,
+                    Job::Send(header, data) => outbox.push(header, data),
+                }
+                next = if bytes < BATCH_BYTES { queue.try_recv().ok() } else { None };
             }
-            next = if bytes < BATCH_BYTES { queue.try_recv().ok() } else { None };
+            outbox.send_all(&mut &*self).now_or_never().expect("it blocks instead")?;
+            let before = self.unsent_bytes.fetch_sub(bytes, SeqCst);
+            if before >= FULL_BYTES && before - bytes < FULL_BYTES {
+                self.change.notify_one();
+            }
         }
-        let _turn = self.turn.lock().ok()?;
-        drop(queue);
-        if let Err(error) = outbox.send_all(&mut &*self).now_or_never().expect("it blocks instead") {
-            *self.socket() = Err(error);
-            self.change.notify_one();
-            return None;
-        }
-        let before = self.unsent_bytes.fetch_sub(bytes, SeqCst);
-        if before >= full_bytes() && before - bytes < full_bytes() {
-            self.change.notify_one();
-        }
-        Some(())
-    }
-
-    /// Lends the pages of `bytes` to the socket. Unsound as it is: they may be reused while a broken connection has them.
-    fn splice(&self, bytes: &[u8]) -> io::Result<usize> {
-        let socket = self.socket().as_ref().map_err(copy_of)?.clone();
-        allmend_env::net::splice(&socket, bytes)
+        Ok(())
     }
 
     fn send(&self, parts: &[IoSlice<'_>]) -> io::Result<usize> {
-        let parts = match allmend_env::knob!("SPLICE", 0) {
-            0 => parts,
-            _ if parts[0].len() > 65536 => return self.splice(&parts[0]),
-            _ => &parts[..parts.iter().position(|it| it.len() > 65536).unwrap_or(parts.len())],
-        };
         loop {
             let locked = self.socket();
-            let socket = locked.as_ref().map_err(copy_of)?.clone();
+            let socket = locked.as_ref().map_err(io::Error::kind)?.clone();
             if now().as_nanos() >= self.deadline_nanos.load(SeqCst) {
                 return Err(io::Error::other("this node was paused with writes on their way"));
             }
@@ -235,10 +211,6 @@ impl Shared {
             await_room(&socket, WAIT_MAX);
         }
     }
-}
-
-fn copy_of(error: &io::Error) -> io::Error {
-    io::Error::new(error.kind(), error.to_string())
 }
 
 /// It blocks, and so is always ready.

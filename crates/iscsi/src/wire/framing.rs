@@ -5,7 +5,6 @@
 use std::collections::VecDeque;
 use std::io::{self, IoSlice};
 
-use allmend_env::net::SMALL_BUFFER_BYTES_MAX;
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
@@ -75,8 +74,7 @@ impl Inbox {
             }
             _ => {
                 self.buffer.reserve(INBOX_BYTES - self.buffer.len());
-                // No larger buffer, since that would promise that it will be filled (`ReadHalf::trust_large_buffers`).
-                stream.read_buf(&mut (&mut self.buffer).limit(SMALL_BUFFER_BYTES_MAX)).await?
+                stream.read_buf(&mut self.buffer).await?
             }
         };
         if received == 0 {

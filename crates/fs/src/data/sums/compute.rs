@@ -21,7 +21,7 @@ fn start<T: Send + 'static>(
     bytes: usize,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> impl Future<Output = T> {
-    if allmend_env::knob!("INLINE", 0) > 0 || bytes < HANDED_BYTES_MIN {
+    if bytes < HANDED_BYTES_MIN {
         return Either::Left(ready(work()));
     }
     let (done, outcome) = oneshot::channel();
@@ -32,7 +32,7 @@ fn start<T: Send + 'static>(
 impl Fs {
     /// Begins to sum `data`, which is whole blocks from `index` on, with zeros past the file's size.
     pub(in crate::data) fn start_summing(&self, index: u64, data: &Bytes) -> LocalBoxFuture<'static, Sums> {
-        if allmend_env::knob!("NOSUMS", 0) > 0 || !self.cluster.has_feature(Feature::Checksums) {
+        if !self.cluster.has_feature(Feature::Checksums) {
             return ready(Sums::unknown(index..index + data.len() as u64 / BLOCK)).boxed_local();
         }
         let data = data.clone();
