@@ -2,7 +2,7 @@
 """Records what clients send and get back while nodes fail, and judges the record against docs/promises.md. See README.md.
 
     ALLMEND=target/release/allmend ./check.py DIR [--nodes 6] [--seconds 60] [--rounds 1] [--faults kill,pause] [--jobs saves,names]
-    ALLMEND=target/release/allmend ./check.py DIR --scene full      a script in place of random faults: see scenes.py, aimed.py and lasting.py
+    ALLMEND=target/release/allmend ./check.py DIR --scene full      a script in place of random faults: see scenes.py, aimed.py, lasting.py and keeping.py
     ./check.py DIR --local /var/tmp/a            the control: one local directory plays every node. It must pass
     ./check.py DIR --local /var/tmp/a,/var/tmp/b   nodes that never hear of each other. It must fail
     ./check.py DIR --judge                       judge the records in DIR again
@@ -11,14 +11,14 @@ Exit status: 0 no violation, 1 a violation, 2 it could not run. Needs root, ip, 
 """
 import argparse, glob, json, os, random, re, shutil, signal, subprocess, sys, threading, time, traceback
 sys.dont_write_bytecode = True
-import aimed, jobs, judge, lasting, scenes
+import aimed, jobs, judge, keeping, lasting, scenes
 
 ALLMEND, HERE, URL = os.environ.get("ALLMEND", "allmend"), os.path.dirname(os.path.abspath(__file__)), "iscsi://10.9.0.1:3260,10.9.0.1:3261"
 now, between, wait_for = time.monotonic, random.uniform, scenes.wait_for
 NODE_FAULTS = ["kill", "restart", "pause", "long-pause", "power-cut", "cut", "long-cut", "pair-cut", "disk-cut"]
 FAULTS = NODE_FAULTS + ["pause", "kill", "two", "disk-crash", "disk-stall", "failover"]
 BYTES, SIZES = ["read", "sendfile", "splice", "mmap"], ["seek", "fstat"]
-SCENES = scenes.SCENES | aimed.SCENES | lasting.SCENES
+SCENES = scenes.SCENES | aimed.SCENES | lasting.SCENES | keeping.SCENES
 
 
 def plan(n):
@@ -40,6 +40,9 @@ def plan(n):
         submitted=[(2, 7003, "submitter", "aio"), (3, 7004, "submitter", "io_uring"), (0, 7005, "submitter", "writev"), (1, 7001, "cell_writer", "pinned", 16, random.choice(["aio", "io_uring"])),
                    (3, 7002, "cell_writer", "pinned", 0, "pwrite"), (2, 0, "cell_reader", "pinned", "read", "aio", "io_uring"), (4, 0, "follower", "aio", "io_uring")],
         rights=[(3, 0, "warden")] + [(i, jobs.VISITOR, "visitor") for i in (0, 1, 2)],
+        claims=[(i, 7000, "claimer") for i in every], convoys=[(i, 7020 + i, "contender") for i in every for _ in range(2)],
+        series=[(0, 7090, "producer"), (1, 7090, "consumer", "fresh", 0), (2, 7090, "consumer", "fresh", 1), (3, 7090, "consumer", "save", 0), (0, 7090, "consumer", "save", 1), (2, 7090, "consumer", "delete", 2), (3, 7090, "consumer", "delete", 2)],
+        handles=[(i, 0, "minter") for i in (0, 1)] + [(i, 0, "bearer") for i in every], chattr=[(0, 0, "protector")] + [(i, 0, "meddler") for i in every],
         fillers=[(i, 7070, "filler", i, k) for i in every for k in range(2)] + [(i, 7071, "settler") for i in (0, 1)], thin=[(i, 7070, "filler", i, 0) for i in every],
         streams=[(0, 7080, "streamer"), (0, 7081, "viewer", "read"), (1, 7081, "viewer", "read"), (2, 7082, "viewer", "read", "copy")],
         whole=[(i, 0, "overwriter") for i in (0, 0, 1, 2)] + [(i, 0, "onlooker") for i in (0, 3)] + [(0, 0, "backdater")]
@@ -233,6 +236,9 @@ class Run:
         [n.send(signal.SIGTERM) for n in nodes], [self.ended(n) for n in nodes], mend()
         done = sh(ALLMEND, "fsck", URL, "--json", ok=False)
         self.event("fsck", code=done.returncode, report=done.stdout[:2000] + done.stderr[-300:])
+        if not done.returncode and "--data" in sh(ALLMEND, "fsck", "--help").stdout:
+            done = self.tool("fsck", "--data")
+            self.scene.observe("D15", not done.returncode, "fsck --data finds damage", said=done.stdout[-1000:] + done.stderr[-300:])
 
     def play(self):
         first, self.generations = self.nodes[0], (opts.seconds + 150) // jobs.PERIOD
@@ -252,8 +258,9 @@ class Run:
             self.server.kill(), [n.send(signal.SIGKILL) for n in self.nodes], [self.ended(n) for n in self.nodes]
         self.loaded = False
         keeper.join(60), self.scene.relent()
-        if opts.local: return self.once(first, "audit", 7099)
+        if opts.local: return self.once(first, "audit", 7099), "chattr" in opts.jobs and [self.once(node, "unprotect") for node in self.nodes]
         self.start_disk(), first.mount(), self.once(first, "audit", 7099), self.leave_and_check([first], self.scene.mend), first.mount()
+        self.scene.tidy(), "chattr" in opts.jobs and self.once(first, "unprotect")
         removed = sh("find", first.path, "-mindepth", "1", "-delete", ok=False)
         wait_for(30, lambda: os.statvfs(first.path).f_bfree >= free - 16)
         self.event("emptied", missing=free - os.statvfs(first.path).f_bfree, errors=removed.stderr[:300]), self.leave_and_check([first])
@@ -287,7 +294,7 @@ if __name__ == "__main__":
     parser.add_argument("--judge", action="store_true"), parser.add_argument("--keep-disk", action="store_true"), parser.add_argument("--scene", choices=SCENES)
     opts = parser.parse_args()
     SCENE = SCENES.get(opts.scene, scenes.Scene)
-    opts.jobs = opts.jobs or items(SCENE.loads or "") or [load for load in plan(4) if load not in ("fillers", "whole", "submitted", "rights", "thin", "streams")]
+    opts.jobs = opts.jobs or items(SCENE.loads or "") or [load for load in plan(4) if load not in ("fillers", "whole", "submitted", "rights", "thin", "streams", "claims", "convoys", "series", "handles", "chattr")]
     if opts.local: opts.faults = []
     elif not opts.judge and not os.environ.get("CHECK_UNSHARED"): os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"CHECK_UNSHARED": "1"})
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))

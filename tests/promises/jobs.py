@@ -11,6 +11,7 @@ PERIOD, STATIC, PARENTS, CELLS = 10, 60, 4, 17  # a cell has 512 bytes; the last
 STREAM, BARRED = 24, 3  # the MiB of a stream; the exit status of a client that its mount has barred
 NO_ROOM = [errno.ENOSPC, errno.EDQUOT]
 rejoins = False
+SERIES, PROTECTED = 48, dict(immutable=0x10, appendable=0x20, shut=0x10)  # the files in a series; two files and a directory, with their flags
 VISITOR = 7042  # the user whose rights come and go
 BACKDATED = 5  # the cell whose writer puts the times back
 HOT, GROUPS = 6, 22  # groups of four names. The first few share hot directories; the rest have quiet ones, whose names the kernel caches
@@ -267,6 +268,34 @@ def burster(g):
             for _ in range(5): name_call(g, HOT + tick % (GROUPS - HOT), ops, 2)
 
 
+def claimer(g):
+    """All nodes race for names that have never existed, in hot directories."""
+    while going(2): name_call(int(now() * 10), 0, "create create create rename rename noreplace unlink lstat", 3)
+
+
+def contender(g):
+    """Publishes without a rest, and between its publishes makes the calls that a node must not take for one."""
+    def expect(promises, what, wanted, fn):
+        def outcome():
+            try: return (fn(), 0)[1]
+            except OSError as error:
+                if error.errno not in ANSWERS: raise
+                return error.errno
+        call("expect", "expected", outcome, [promises, what, wanted])
+    path = f"pub/latest.{g}"
+    while going(3):
+        part = f"pub/part.{(tag := unique())}"
+        call("prepare", path, lambda: put(part, words(tag, 6000)))
+        if chance(0.3): expect(*pick([("N1", "O_EXCL of a name that is being replaced", errno.EEXIST, lambda: put(path, b"")), ("N1", "a second O_EXCL", errno.EEXIST, lambda: put(part, b"")),
+                                      ("N1", "O_EXCL through links", errno.EEXIST, lambda: put(f"pub/here/here/latest.{g}", b"")), ("N1", "O_EXCL in a subdirectory", errno.EEXIST, lambda: put("pub/inner/file", b"")),
+                                      ("N1", "RENAME_NOREPLACE onto a name", errno.EEXIST, lambda: rename2(part, path, 1)), ("N1", "a link onto a name", errno.EEXIST, lambda: os.link(part, path)),
+                                      ("N9", "a rename onto a directory", errno.EISDIR, lambda: os.rename(part, "pub/inner")), ("N9", "O_EXCL below a file", errno.ENOTDIR, lambda: put(f"{path}/x", b"")),
+                                      ("N2", "an exchange with itself", 0, lambda: rename2(part, part, 2)), ("N9", "a rename onto itself", 0, lambda: os.rename(path, path))]))
+        call("publish", path, lambda: os.rename(part, path), [tag], True)
+        if chance(0.3): expect("C9 N1", "the source of a rename", errno.ENOENT, lambda: os.lstat(part))
+        if chance(0.3): call("fresh", path, lambda: runs(get(path)))
+
+
 def publisher(g):
     path, part, old = f"pub/latest.{g}", f"pub/part.{os.getpid()}", None
     while going(12):
@@ -295,6 +324,96 @@ def framer(g, node):
             fd = chance(0.1) and hold(path)  # an orphan until the generation ends
             call("delete", path, lambda: os.unlink(path), [0], True)
             if fd: call("orphan", path, lambda: os.pread(fd, 1 << 20, 0) == frame_bytes(int(path.split("/")[-1])))
+
+
+def in_series(tick, k, op):
+    """One call on a file of a series. An absent file has the tag 0."""
+    path, tag = f"series/{tick}/{k:04}", unique()
+    def unless_absent(fn):
+        try: return fn()
+        except FileNotFoundError: return [[0, 0]]
+    fn = dict(frame=lambda: put(path, words(tag, 8000)), save=lambda: put(path, words(tag, 8000), 0), delete=lambda: os.unlink(path), fresh=lambda: runs(get(path)))[op]
+    call(op, path, lambda: unless_absent(fn), [tag * (op != "delete")], op != "fresh")
+
+
+def producer(g):
+    """Makes a directory of small files every two seconds."""
+    while going(50):
+        home = f"series/{(tick := int(now() / 2))}"
+        if call("home", "series", lambda: os.path.isdir(home) or os.mkdir(home)): continue
+        for k in range(SERIES): in_series(tick, k, "frame")
+
+
+def consumer(g, op, lag):
+    """Goes through a recent series in order, so that its node fetches ahead. One that saves picks its files at random."""
+    while going(200):
+        tick = int(now() / 2) - random.randint(lag, lag + 1)
+        for k in random.sample(range(SERIES), 12) if op == "save" else range(random.randrange(SERIES // 2, SERIES)):
+            if op == "delete": in_series(tick, k, "fresh")
+            in_series(tick, k, op), going(2)
+
+
+def minter(g):
+    """Posts the handles of new files on a local board, and then moves and deletes some of those files."""
+    mine = []
+    def handle(path):
+        raw(libc.name_to_handle_at(-100, path.encode(), found := ctypes.create_string_buffer(struct.pack("I", 128), 136), ctypes.byref(ctypes.c_int()), 0))
+        return found.raw[:8 + found.raw[0]].hex()
+    while going(30):
+        path = f"handles{random.randrange(2)}/{(tag := unique())}"
+        call("frame", f"handle/{tag}", lambda: put(path, words(tag, 6000)), [tag], True)
+        os.write(board, json.dumps([tag, call("handle", f"handle/{tag}", lambda: handle(path))]).encode().ljust(512)), mine.append((tag, path))
+        tag, path = mine.pop(random.randrange(len(mine)))
+        if chance(0.5): call("delete", f"handle/{tag}", lambda: os.unlink(path), [0], True)
+        else: mine.append((tag, new := f"handles{random.randrange(2)}/{unique()}")), call("prepare", f"handle/{tag}", lambda: os.rename(path, new))
+
+
+def bearer(g):
+    """Opens files by those handles alone. A stale handle gives the tag 0."""
+    def read(handle):
+        if (fd := libc.open_by_handle_at(-100, bytes.fromhex(handle), O_RDONLY)) < 0 and ctypes.get_errno() == errno.ESTALE: return [[0, 0]]
+        raw(fd)
+        try: return runs(os.read(fd, 8192))
+        finally: os.close(fd)
+    while going(10):
+        if count := os.fstat(board).st_size // 512:
+            tag, handle = json.loads(os.pread(board, 512, 512 * pick(range(count)[-pick([5, 50, count]):])))
+            call("fresh", f"handle/{tag}", lambda: read(handle))
+
+
+def chattr(path, flags):
+    def others(fd): return struct.unpack("I4x", fcntl.ioctl(fd, 0x80086601, bytes(8)))[0] & ~0x30
+    opened(path, O_RDONLY, lambda fd: fcntl.ioctl(fd, 0x40086602, struct.pack("I4x", others(fd) | flags)))
+
+
+def protector(g):
+    while going(pick([10, 100, 400])):
+        name, yes = pick(list(PROTECTED)), random.randrange(2)
+        call("set", f"attr{g} {name}", lambda: chattr(f"attr{g}/{name}", 0 if yes else PROTECTED[name]), [yes], True)
+        if chance(0.2): sync_directory(f"attr{g}")
+
+
+def meddler(g):
+    """Root tries to change what is being protected, also through a descriptor from before."""
+    (file, log, directory), old = (f"attr{g}/{name}" for name in PROTECTED), []
+    def allowed(fn):
+        try: return (fn(), 1)[1]
+        except PermissionError: return 0
+    def rewrite():
+        if not old: old.append(os.open(file, O_WRONLY)), held.append(lambda: call("close", file, lambda: os.close(old[0])))
+        os.pwrite(old[0], b"x", 0)
+    tries = {file: dict(write=rewrite, open=lambda: put(file, b"x", 0), truncate=lambda: os.truncate(file, 0), chmod=lambda: os.chmod(file, 0o666), utime=lambda: os.utime(file),
+                        setxattr=lambda: os.setxattr(file, "user.x", b"x"), link=lambda: os.link(file, f"{file}.{unique()}")),
+             log: dict(open=lambda: put(log, b"x", 0), truncate=lambda: os.truncate(log, 0), link=lambda: os.link(log, f"{log}.{unique()}")),
+             directory: dict(create=lambda: put(f"{directory}/{unique()}", b""), mkdir=lambda: os.mkdir(f"{directory}/{unique()}"), exchange=lambda: rename2(f"{directory}/a", f"{directory}/b", 2),
+                             rename=lambda: (put(new := f"data/meddler.{os.getpid()}", b"", O_CREAT), os.rename(new, f"{directory}/a")))}
+    while going(4):
+        op, fn = pick(list(tries[path := pick(list(tries))].items()))
+        look(f"meddle by {op}", path.replace("/", " "), lambda: allowed(fn))
+
+
+def unprotect(_, generations, nodes):
+    for g, name in itertools.product(range(generations), PROTECTED): call("unprotect", "", lambda: chattr(f"attr{g}/{name}", 0))
 
 
 def find(g):
@@ -491,12 +610,13 @@ def churner(g, home, k):
 
 def setup(_, generations, nodes):
     def make():
-        for d in ["data", "hot0", "hot1", "pub", *(f"side{k}" for k in range(GROUPS)), *(f"own{i}" for i in range(nodes))]: os.mkdir(d)
+        for d in ["data", "hot0", "hot1", "pub", "pub/inner", "series", "handles0", "handles1", *(f"side{k}" for k in range(GROUPS)), *(f"own{i}" for i in range(nodes))]: os.mkdir(d)
+        put("pub/inner/file", b""), os.symlink(".", "pub/here")
         for i in range(STATIC): put(f"hot0/s{i}", b"")
         for g in range(generations):
-            for d in [*(f"move{g}/{k}" for k in range(PARENTS)), f"move{g}/0/work", f"attr{g}/gate/inner"]: os.makedirs(d)
+            for d in [*(f"move{g}/{k}" for k in range(PARENTS)), f"move{g}/0/work", f"attr{g}/gate/inner", f"attr{g}/shut"]: os.makedirs(d)
             files = {f"data/{n}.{g}": b"" for n in ("save0", "save1", "save2", "log", "flaglog")} | {f"move{g}/{k}/which": b"%d" % k for k in range(PARENTS)}
-            files |= {f"data/{n}.{g}": words(1, 12288) for n in ("written", "mapped", "pinned")} | {f"attr{g}/{n}": b"" for n in ("file", "times", "gate/inner/file", "acl", "owned")}
+            files |= {f"data/{n}.{g}": words(1, 12288) for n in ("written", "mapped", "pinned")} | {f"attr{g}/{n}": b"" for n in ("file", "times", "gate/inner/file", "acl", "owned", "immutable", "appendable", "shut/a", "shut/b")}
             for path, data in (files | {f"pub/latest.{g}": words(1, 6000), f"data/lock.{g}": b"0"}).items(): put(path, data)
             os.utime(f"attr{g}/times", ns=(1, 1)), os.setxattr(f"attr{g}", "user.tag", b"1")
             os.setxattr(f"attr{g}/acl", "system.posix_acl_access", acl(4)), os.chown(f"attr{g}/owned", VISITOR, 0), os.chmod(f"attr{g}/owned", 0o644), os.mkfifo(f"attr{g}/fifo", 0o644)
@@ -520,6 +640,7 @@ def audit(_, generations, nodes):
 if __name__ == "__main__":
     record_path, root, uid, began, pace, rejoins, (job, *args) = json.loads(sys.argv[1])
     record, scratch, pipe, held = os.open(record_path, O_WRONLY | O_CREAT | O_EXCL, 0o644), os.memfd_create(""), os.pipe(), []
+    board = os.open(f"{os.path.dirname(record_path)}/../handles", O_RDWR | O_CREAT | O_APPEND, 0o644)
     buffer_at = libc.mmap(0, 65536, 3, 0x22, -1, 0)
     buffer = memoryview((ctypes.c_char * 65536).from_address(buffer_at)).cast("B")
     os.umask(0)
@@ -534,4 +655,4 @@ if __name__ == "__main__":
         while held:
             try: held.pop()()
             except Failed: pass
-        if job in ("setup", "audit", "stuffer", "churner"): sys.exit(failed)
+        if job in ("setup", "audit", "stuffer", "churner", "unprotect"): sys.exit(failed)

@@ -191,6 +191,16 @@ def names(calls):
     if stop: note("N1 C8 C9 B9", False, f"names: {stop[1]}", stop[0], f"could have been {stop[2]}", *[o for o, _ in ops if o.t0 < stop[0].t1 and o.end > stop[0].t0 - 0.05][-14:])
 
 
+def tagged(calls):
+    """A file that is made once, and may be overwritten and deleted. A change that found it absent counts as a read."""
+    what, absent = calls[0].obj.split("/")[0], [[0, 0]]
+    changes, reads = [c for c in calls if c.op in CHANGES and c.val != absent], [c for c in calls if not c.err and (c.op == "fresh" or c.val == absent)]
+    promises, size = dict(series=("B9 C1 C8 C9", 8000), handle=("N13", 6000))[what]
+    for r in (r for r in reads if r.val != absent and not r.last):
+        note(promises, [n for _, n in r.val] == [size] or any(w.op != "delete" and w.t0 < r.t1 and r.t0 < w.firm for w in changes), f"{what}: a file is not whole", r, *changes[-4:])
+    register(changes, [(r, r.val[0][0]) for r in reads if len(r.val) == 1], 0, lambda r: promises, what)
+
+
 def others(obj, calls):
     changes, done = [c for c in calls if c.op in CHANGES], [c for c in calls if c.op not in CHANGES and not c.err]
     if obj.startswith("pub/"):
@@ -203,6 +213,10 @@ def others(obj, calls):
         for r in (c for c in done if c.op == "places"): note("N2 B2", len(r.val) == 1, "moves: the directory is lost or doubled", r)
         reads = [(r, r.val[0] if r.op == "places" else r.val) for r in done if r.op in ("dotdot", "getcwd", "path", "places") and r.val not in (None, [])]
         register(changes, reads, 0, lambda r: "C9" + " N4" * (r.op in ("dotdot", "getcwd")) + " B9" * (r.op != "getcwd"), "a moved directory")
+    elif obj == "expected":
+        for c in done: note(c.arg[0], c.val == c.arg[2], f"{c.arg[1]} says {errno.errorcode.get(c.val, 'yes')}", c)
+    elif obj.startswith(("series/", "handle/")): tagged(calls)
+    elif obj.startswith("attr") and obj.split()[-1] in jobs.PROTECTED: register(changes, [(r, r.val) for r in done], 1, lambda r: "N20", obj.split()[1])
     elif obj.startswith("attr") and " " in obj: register(changes, [(r, r.val) for r in done], 1, lambda r: "B9 C10" + " X3" * (obj.split()[1] not in ("mtime", "xattr")), obj.split()[1])
     elif obj.startswith("data/lock"):
         bumps = [c for c in changes if not c.err]
@@ -325,13 +339,13 @@ def judge(directory):
                 unconfirmed = [w for w in unconfirmed if not w.confirmed]
             answer = c.err <= 0 or c.err in jobs.ANSWERS and c.obj[:1].isdigit() and c.op != "list" or c.err == ENOENT and c.op in ("path", "remove", "enter", "reread")
             answer = answer or c.err == (errno.EDQUOT if is_limited else errno.ENOSPC) and c.op in ("begin", "fill")
-            answer = answer or successors.is_excused(c, replaced, c.op in CHANGES or c.op in ("prepare", "home", "inside", "O_CREAT", "remove", "copy"), opened)
+            answer = answer or successors.is_excused(c, replaced, c.op in CHANGES or c.op in ("prepare", "home", "inside", "O_CREAT", "remove", "copy", "expect") or c.op.startswith("meddle"), opened)
             if c.op in SPACE and not dying: note(SPACE[c.op], answer, f"full: {errno.errorcode.get(c.err)} from {c.op}", c)
             name, near = errno.errorcode.get(c.err), during(c.t0, c.t1, 1)
             if not dying:
                 note("F1" + " F8" * (job in ("names", "saver", "framer") or c.err == errno.EINTR) + " N1" * (job in ("names", "burster") and not answer) + " N4" * (job == "dweller"), answer, f"{name} from {c.op} in {job}", c, *near)
                 note("B7", c.t1 - c.t0 < HANG, f"a {c.op} in {job} took over {HANG} s", c, *near)
-                if c.op in ("frame", "delete") and near and not c.failing and all(f["mounts"] and mount not in f["mounts"] for f in near):
+                if job == "framer" and c.op in ("frame", "delete") and near and not c.failing and all(f["mounts"] and mount not in f["mounts"] for f in near):
                     note("F9", c.t1 - c.t0 < UNTOUCHED, f"a call in a node's own directory waited over {UNTOUCHED} s for another node", c, *near)
             else: note("F3", answer or c.err in DEAD or c.op == "getcwd" or c.err == errno.EFAULT and c.op in ("mmap", "store", "direct read"), f"{name} from {c.op} on a dying node", c)
             if c.t0 > ended + 1 and c.op not in ("mmap", "store", "close", "offset", "getcwd", "path"): note("F3 F5", c.err, f"a dead mount answers {c.op}", c)

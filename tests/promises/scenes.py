@@ -57,6 +57,9 @@ class Scene:
     def mend(self):
         """After the audit, with nothing mounted."""
 
+    def tidy(self):
+        """Before everything is removed, with only the first node mounted."""
+
     def observe(self, promises, ok, kind, **evidence):
         self.run.event("observed", promises=promises, ok=bool(ok), kind=kind, **evidence)
 

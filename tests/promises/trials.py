@@ -4,7 +4,7 @@
 
 Each is given one new directory, as two nodes see it. It prints nothing unless a promise is broken.
 """
-import ctypes, errno, fcntl, mmap, os, resource, shutil, signal, stat, struct, subprocess, sys, time
+import ctypes, errno, fcntl, mmap, os, random, resource, shutil, signal, stat, struct, subprocess, sys, time
 
 PROMISES, USER, MIB = {}, 7080, 1 << 20
 libc = ctypes.CDLL(None, use_errno=True)
@@ -46,6 +46,29 @@ def names(a, b):
     for name in made:
         here, there = ([getattr(os.stat(f"{top}/{name}"), f"st_{it}") for it in "ino mode nlink uid gid size blocks atime_ns mtime_ns ctime_ns".split()] for top in (a, b))
         same(there, here), same(read(f"{b}/{name}"), name.encode())
+
+
+@trial("N21")
+def overlay(a, b):
+    """Random calls go through two overlays of one tree, of which one has a local upper layer. Then the other node mounts the layer again."""
+    def show(top):
+        paths = [os.path.join(parent, name) for parent, directories, files in os.walk(top) for name in directories + files]
+        return {path[len(top):]: (mode := os.lstat(path).st_mode, stat.S_ISREG(mode) and read(path)) for path in paths}
+    def mount(layer, top):
+        for path in f"{layer}/upper", f"{layer}/work", top: os.makedirs(path, exist_ok=True)
+        same(libc.mount(b"none", top.encode(), b"overlay", 0, f"lowerdir=/mnt/lower,upperdir={layer}/upper,workdir={layer}/work,index=off,redirect_dir=on".encode()), 0)
+    same(libc.unshare(0x20000) or libc.mount(b"none", b"/mnt", b"tmpfs", 0, None), 0)
+    paths = ["d", "e", "d/d", "f", "g", "d/f", "e/f", "d/d/f", "new", "d/new"]
+    for k, path in enumerate(paths[:-2]): os.makedirs(f"/mnt/lower/{path}") if k < 3 else write(f"/mnt/lower/{path}", os.urandom(5000))
+    mount("/mnt/local", "/mnt/twin")
+    for node in a, b:
+        mount(node, "/mnt/ours")
+        for _ in range(60):
+            (one, other), data = random.sample(paths, 2), os.urandom(random.randrange(9000))
+            call = random.choice([os.rename, os.rename, lambda p, _: os.unlink(p), lambda p, _: os.rmdir(p), lambda p, _: os.mkdir(p), lambda p, _: write(p, data),
+                                  lambda p, _: os.truncate(p, len(data)), lambda p, _: os.chmod(p, len(data) % 0o1000)])
+            same(*((one, other, refusal(call, f"{top}/{one}", f"{top}/{other}")) for top in ("/mnt/ours", "/mnt/twin")))
+        same(show("/mnt/ours"), show("/mnt/twin")), same(libc.umount(b"/mnt/ours"), 0)
 
 
 @trial("N7")
