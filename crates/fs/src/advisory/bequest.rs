@@ -82,7 +82,7 @@ impl Fs {
         failpoint("fs.inherit.before_ending_trusts").await;
         let were_kept = self.end_trusts(bequest).await?
             || bequest.admissions.is_some_and(|before| before + 1 == self.cluster.admissions());
-        self.orphans.spared.is_in_transit.set(false);
+        self.reopened();
 
         let claims = locked.iter().flat_map(|it| it.claims.iter().map(|(number, _)| (*number, it.file)));
         let is_lost = |(number, file): &(u64, _)| {
@@ -98,10 +98,10 @@ impl Fs {
         Ok(lost)
     }
 
-    /// For a [successor](crate::Config::is_successor) of a fenced node, once it has opened that one's files again.
+    /// For a [successor](crate::Config::is_successor), once it has opened its predecessor's files again. [`Fs::inherit`] includes it.
     pub fn reopened(&self) {
         if self.orphans.spared.is_in_transit.take() {
-            // It has not seen who else was fenced at the time.
+            // It has not seen who else has been fenced lately.
             self.orphans.spared.note_death(self.cluster.me());
         }
     }

@@ -126,6 +126,35 @@ fn they_are_freed_after_a_minute_and_at_once_if_their_node_cannot_rejoin() {
 }
 
 #[test]
+fn they_outlive_an_upgrade_of_the_node_that_spares_them() {
+    on_volume(256 * MIB, async |rig| {
+        let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;
+        let queue = make(&other, "queue", 0).await;
+        let bequest = bequeath_and_leave(rig, &other, lock(&other, queue).await).await;
+        let (heir, _handle, _) = succeed(rig, bequest, queue).await;
+        sleep(20 * SECOND).await;
+        for file in files {
+            open(&heir, file).await.unwrap();
+        }
+    });
+}
+
+/// A known issue: journal/bugs/a-new-process-forgot-whom-it-spared-for.md.
+#[test]
+#[should_panic(expected = "Stale")]
+fn they_outlive_a_restart_of_the_node_that_spares_them() {
+    on_volume(256 * MIB, async |rig| {
+        let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;
+        rig.unmount(&other).await;
+        let again = rig.mount_with(rejoining(false)).await;
+        sleep(20 * SECOND).await;
+        for file in files {
+            open(&again, file).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn a_writer_gets_their_space_if_there_is_no_other() {
     on_volume(256 * MIB, async |rig| {
         let (other, _) = die_with_nameless_files(rig, rejoining(false)).await;
