@@ -46,3 +46,11 @@ fn a_killed_node_is_replayed_and_the_job_time_lost_is_reported() {
     let printed = measure("--fault kill --victims 1 --every 4 --down 1 -- --rate 500 --sequential -d 5s");
     assert!(printed.contains("kill [0] at") && printed.contains("of job time lost"), "{printed}");
 }
+
+#[test]
+fn a_small_farm_comes_through_every_drill() {
+    let printed = measure("--drill --rejoin --rack-size 1 -- -d 1s");
+    for drill in ["start", "kill-rack", "stop-rack", "blackout", "costs", "half", "fsck"] {
+        assert!(printed.lines().any(|line| line.starts_with(drill)), "{printed}");
+    }
+}

@@ -12,6 +12,9 @@ use anyhow::{Context, ensure};
 /// How long a command that may write waits for a silent portal to show its LUN, unless the volume is named.
 const WRITERS_PORTAL_PATIENCE: Duration = Duration::from_secs(3);
 
+/// How long a mount waits for a disk that is too busy to answer its login. It is within systemd's usual 90 s.
+const MOUNTS_LOGIN_PATIENCE: Duration = Duration::from_secs(60);
+
 /// One session reads 2 to 4 GiB/s, if the link and the array allow.
 const READ_SESSIONS_USUALLY: usize = 4;
 
@@ -87,7 +90,14 @@ impl DiskArgs {
     pub async fn connect_for_streams(&self, read_sessions: Option<u8>) -> anyhow::Result<Disk> {
         let usual = allmend_env::threads::worth_having(READ_SESSIONS_USUALLY);
         let read_sessions = read_sessions.map_or(usual, usize::from);
-        self.connect_with(Options { read_sessions, pumps_writes: true, ..self.warners_options()? }).await
+        let login_patience = MOUNTS_LOGIN_PATIENCE;
+        self.connect_with(Options {
+            read_sessions,
+            pumps_writes: true,
+            login_patience,
+            ..self.warners_options()?
+        })
+        .await
     }
 
     fn warners_options(&self) -> anyhow::Result<Options> {

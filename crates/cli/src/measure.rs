@@ -8,6 +8,7 @@ const EXAMPLES: &str = "\
 Examples:
   allmend measure -- --workload hotdir
   allmend measure --fault stop --out results -- --rate 40000 --sequential --duration 60s
+  allmend measure --drill --nodes 1024 --rejoin --rack-size 64 --journal-size 16M
   allmend measure --against old=old/allmend --case mixed --case 'farm --warm' --runs 3
   allmend measure --against MooseFS=/mnt/moosefs --all --runs 3 --out results -- --duration 10s
 

@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::timeout;
+use allmend_env::{now, random, reached, sleep, timeout};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use crate::bulk::Readers;
 use crate::choice::Rule;
 use crate::disk::{Initiator, Owned, Shared};
-use crate::login::{self, Link, Portal, TargetPort};
+use crate::login::{self, Link, Portal, TargetPort, UNANSWERED};
 use crate::path::{Path, State};
 use crate::probe::{self, Unit};
 use crate::session::Session;
@@ -26,6 +26,7 @@ use crate::{Address, Chap, Disk, Error, Result, Url, alua};
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(500);
 /// The same for one of the URL's portals that has begun to answer. It has yet to show which LUN it leads to.
 const SLOW_LOGIN_TIMEOUT: Duration = Duration::from_secs(5);
+const LOGIN_PAUSE_MAX: Duration = Duration::from_secs(2);
 const FRESH_NAME_PREFIX: &str = "iqn.2026-01.org.allmend:node.";
 const PROBE_TIMEOUT: Duration = Duration::from_secs(30);
 const MUTE: &str = "it accepts a login but answers no command";
@@ -51,6 +52,8 @@ pub struct Options {
     pub paths: u8,
     /// How long to wait for a silent portal of the URL, in case it leads to another LUN than the others.
     pub portal_patience: Duration,
+    /// For how long the first login is tried again, if the target is there and does not answer it.
+    pub login_patience: Duration,
     /// The most further sessions to have for [`read_data`](allmend_device::Device::read_data), while there is much to read.
     // With them and the next, one mount moves several times as much. Off, since only a mount has streams; it turns them on. See
     // `journal/decisions/threads-for-bytes.md`.
@@ -77,6 +80,7 @@ impl Default for Options {
             command_timeout: Duration::from_secs(180),
             paths: 2,
             portal_patience: STRAGGLER_TIMEOUT,
+            login_patience: Duration::ZERO,
             read_sessions: 0,
             pumps_writes: false,
         }
@@ -156,7 +160,7 @@ async fn reach_any<'a>(
 ) -> io::Result<Contact<'a>> {
     let reach = async |address| {
         let portal = portal_at(address)?;
-        let mut link = portal.log_in().await?;
+        let mut link = log_in_patiently(&portal).await?;
         let discovered = list_portals(&portal, &mut link).await?;
         let (session, local_ip) = (Owned(Rc::default()), link.stream.local_addr().ip());
         session.0.resets.command_timeout.set(command_timeout);
@@ -175,12 +179,35 @@ async fn reach_any<'a>(
     outcome?.map_err(io::Error::other)
 }
 
+/// Logs in, and tries again while the target takes the connection and does not answer. A whole farm may be calling it.
+async fn log_in_patiently(portal: &Portal) -> io::Result<Link> {
+    let (began, mut has_said) = (now(), false);
+    loop {
+        match portal.log_in().await {
+            Err(error) if is_busy(portal, &error) && began.elapsed() < portal.login_patience() => {
+                reached("a first login was tried again");
+                if !std::mem::replace(&mut has_said, true) {
+                    tracing::warn!("still waiting for the disk at {portal}: {error}");
+                }
+                // At random, so that a farm does not knock in step.
+                sleep(LOGIN_PAUSE_MAX * (random() % 1024) as u32 / 1024).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}
+
+/// Whether `error` is that of a target which is there, and has too much to do. Its queue of callers may be full.
+fn is_busy(portal: &Portal, error: &io::Error) -> bool {
+    error.kind() == UNANSWERED || (error.kind() == io::ErrorKind::TimedOut && portal.times_heard.get() > 0)
+}
+
 /// The target's portals. Some targets list them only in a discovery session, and some end the `link` that asks.
 async fn list_portals(portal: &Portal, link: &mut Link) -> io::Result<Vec<(SocketAddr, TargetPort)>> {
     match link.portals().await {
         Ok(portals) if !portals.is_empty() => return Ok(portals),
         Ok(_) => {}
-        Err(_) => *link = portal.log_in().await?,
+        Err(_) => *link = log_in_patiently(portal).await?,
     }
     let listed = portal.discover(&link.port.target).await;
     Ok(listed

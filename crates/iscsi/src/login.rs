@@ -127,6 +127,10 @@ impl Portal {
         self.options.pumps_writes
     }
 
+    pub fn login_patience(&self) -> Duration {
+        self.options.login_patience
+    }
+
     pub fn isid(&self) -> u64 {
         self.isid
     }

@@ -94,6 +94,7 @@ impl Counters {
             messages: one("/cluster/messages_sent"),
             disk_reads: one("/disk/reads"),
             disk_writes: one("/disk/writes"),
+            disk_commands: one("/disk/commands") - 2.0 * one("/cluster/heartbeats"),
         })
     }
 
@@ -145,4 +146,6 @@ pub struct Costs {
     pub messages: f64,
     pub disk_reads: f64,
     pub disk_writes: f64,
+    /// Of every kind, but for heartbeats and the look at the view that goes with each.
+    pub disk_commands: f64,
 }

@@ -164,7 +164,7 @@ impl Report {
                 100.0 * (self.written_mib_s + self.read_mib_s) / raw
             )?;
         }
-        if let Some(Costs { fuse_calls, messages, disk_reads, disk_writes }) = self.costs {
+        if let Some(Costs { fuse_calls, messages, disk_reads, disk_writes, .. }) = self.costs {
             write!(f, "\nan operation  {fuse_calls:.2} FUSE calls, {messages:.2} messages, ")?;
             write!(f, "{disk_reads:.2} disk reads, {disk_writes:.2} disk writes")?;
         }

@@ -11,5 +11,5 @@ mod process;
 mod wait;
 
 pub use cluster::{Cluster, Launcher, MOUNTED, Program, clear_mounts, is_mounted};
-pub use process::{Process, child_of, end_with_this_thread};
+pub use process::{Process, child_of, end_with_this_thread, find_nodes};
 pub use wait::until;

@@ -1,10 +1,11 @@
 //! Child processes that log to a file, and that outlive neither their handle nor the thread that started them.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, ExitStatus, Stdio};
-use std::sync::{Mutex, MutexGuard, PoisonError};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -17,6 +18,9 @@ const LAST_LINES: usize = 4;
 
 /// How long a killed process is waited for. One that is stuck in a mount goes only when that mount's node does.
 const DYING_MAX: Duration = Duration::from_secs(5);
+
+/// What the node of a supervisor is called.
+const NODE_NAME: &str = "allmend-node";
 
 /// A child that is killed when this is dropped. Threads can share it.
 pub struct Process {
@@ -66,8 +70,7 @@ impl Process {
 
     /// The node that it runs, if it is the supervisor of a mount that rejoins and has one just now.
     pub fn node_process(&self) -> Option<Pid> {
-        let is_node =
-            |child: &Pid| name_of_child(self.pid, *child).is_some_and(|name| name == "allmend-node");
+        let is_node = |child: &Pid| name_of_child(self.pid, *child).is_some_and(|name| name == NODE_NAME);
         let last = &mut *self.node.as_ref()?.lock().unwrap_or_else(PoisonError::into_inner);
         *last = last.filter(is_node).or_else(|| processes().find(is_node));
         *last
@@ -171,12 +174,25 @@ fn processes() -> impl Iterator<Item = Pid> {
     entries.filter_map(|entry| Pid::from_raw(entry.ok()?.file_name().to_str()?.parse().ok()?))
 }
 
-/// The name of `process`, if it lives and is a child of `parent`. Unlike `stat`, this file waits for no stuck mount.
+/// Finds the nodes of all these `supervisors` in one search. Each would otherwise make its own.
+pub fn find_nodes(supervisors: &[Arc<Process>]) {
+    let node = |process| Some((parent_and_name(process).filter(|(_, name)| name == NODE_NAME)?.0, process));
+    let nodes = BTreeMap::from_iter(processes().filter_map(node));
+    for (pid, last) in supervisors.iter().filter_map(|it| Some((it.pid, it.node.as_ref()?))) {
+        *last.lock().unwrap_or_else(PoisonError::into_inner) = nodes.get(&pid).copied();
+    }
+}
+
+/// The name of `process`, if it lives and is a child of `parent`.
 fn name_of_child(parent: u32, process: Pid) -> Option<String> {
+    parent_and_name(process).filter(|(its, _)| *its == parent).map(|(_, name)| name)
+}
+
+/// `None` unless `process` lives. Unlike `stat`, this file waits for no stuck mount.
+fn parent_and_name(process: Pid) -> Option<(u32, String)> {
     let status = fs::read_to_string(format!("/proc/{process}/status")).ok()?;
     let field = |name| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
-    (field("PPid:")?.parse() == Ok(parent) && !field("State:")?.starts_with('Z'))
-        .then_some(field("Name:")?.into())
+    (!field("State:")?.starts_with('Z')).then_some((field("PPid:")?.parse().ok()?, field("Name:")?.into()))
 }
 
 /// Some living child of `parent`.

@@ -34,6 +34,13 @@ pub struct Cluster<'a> {
 
 impl<'a> Cluster<'a> {
     pub fn start(options: &'a Options, binary: &Path, logs: &Path) -> Result<Self> {
+        let mut cluster = Self::prepare(options, binary, logs)?;
+        cluster.start_nodes()?;
+        Ok(cluster)
+    }
+
+    /// The disk and the volume, with no node yet.
+    pub fn prepare(options: &'a Options, binary: &Path, logs: &Path) -> Result<Self> {
         let dir =
             tempfile::Builder::new().prefix("allmend-measure.").tempdir_in(options.dir.canonicalize()?)?;
         let mounts = (0..options.nodes).map(|node| dir.path().join(format!("node{node}"))).collect();
@@ -42,29 +49,38 @@ impl<'a> Cluster<'a> {
         let url = rig.wait_for_disk(PATIENCE)?;
         let slots = options.slots.unwrap_or((options.nodes * 5 / 4).max(256));
         rig.format(&url, slots, &options.journal_size, PATIENCE)?;
+        Ok(Cluster { options, rig, url, mounts, nodes: Vec::new(), disk, _dir: dir })
+    }
 
-        let mut cluster = Cluster { options, rig, url, mounts, nodes: Vec::new(), disk, _dir: dir };
-        for node in 0..options.nodes {
-            fs::create_dir(&cluster.mounts[node])?;
-            fs::write(cluster.log(node), "")?;
-            cluster.nodes.push(cluster.start_node(node)?);
+    /// Starts all nodes at once, and waits until they have mounted.
+    pub fn start_nodes(&mut self) -> Result<()> {
+        for node in 0..self.options.nodes {
+            fs::create_dir(&self.mounts[node])?;
+            fs::write(self.log(node), "")?;
+            self.nodes.push(self.start_node(node)?);
         }
-        (0..options.nodes).try_for_each(|node| cluster.wait_for_mount(node))?;
-        Ok(cluster)
+        (0..self.options.nodes).try_for_each(|node| self.wait_for_mount(node))
+    }
+
+    pub fn name(node: usize) -> String {
+        format!("node{node}")
     }
 
     pub fn log(&self, node: usize) -> PathBuf {
-        self.rig.launcher.log(&format!("node{node}"))
+        self.rig.launcher.log(&Self::name(node))
     }
 
     fn start_node(&self, node: usize) -> Result<Arc<Process>> {
-        let name = format!("node{node}");
+        let name = Self::name(node);
         self.rig.start_node(&self.url, &self.mounts[node], &name, &name, |command| {
             if let Some(latency) = self.options.latency {
                 command.args(["--peer-latency-us", &latency.as_micros().to_string()]);
             }
             command.args(self.options.fill_journals.map(|_| "--put-off-checkpoints"));
             command.args(self.options.rejoin.then_some("--rejoin"));
+            if let Some(size) = self.options.rack_size {
+                command.args(["--rack", &format!("rack{}", node / size.get())]);
+            }
             command.args(self.options.mount_args.split_whitespace());
         })
     }
@@ -75,6 +91,14 @@ impl<'a> Cluster<'a> {
         clear_mounts(&self.mounts[node]);
         self.nodes[node] = self.start_node(node)?;
         Ok(())
+    }
+
+    /// The same for all these `nodes` at once. It waits until they have mounted.
+    pub fn restart_all(&mut self, nodes: &[usize]) -> Result<()> {
+        nodes.iter().for_each(|&node| self.nodes[node].signal(Signal::KILL));
+        nodes.iter().for_each(|&node| clear_mounts(&self.mounts[node]));
+        nodes.iter().try_for_each(|&node| self.restart(node))?;
+        nodes.iter().try_for_each(|&node| self.wait_for_mount(node))
     }
 
     pub fn wait_for_mount(&mut self, node: usize) -> Result<()> {

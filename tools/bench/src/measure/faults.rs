@@ -16,6 +16,20 @@ use super::options::{Fault, Options};
 /// How soon a node that wakes to find itself fenced must stop of its own accord.
 const FENCED_PATIENCE: Duration = Duration::from_secs(5);
 
+/// The writing end of the bench's marks file.
+pub struct Marker(File);
+
+impl Marker {
+    pub fn open(marks: &Path) -> Result<Self> {
+        Ok(Self(File::options().append(true).create(true).open(marks)?))
+    }
+
+    pub fn mark(&mut self, event: &str, node: usize) -> Result<()> {
+        let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        Ok(self.0.write_all(format!("{now_s} {event} {node}\n").as_bytes())?)
+    }
+}
+
 /// Hits the nodes in turn for as long as `measuring`, and returns what the recoverers logged.
 pub fn inject(
     cluster: &mut Cluster,
@@ -47,11 +61,7 @@ fn hit(
     down_s: Option<u64>,
     marks: &Path,
 ) -> Result<()> {
-    let mut marks = File::options().append(true).create(true).open(marks)?;
-    let mut mark = |event: &str, node: usize| {
-        let now_s = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        marks.write_all(format!("{now_s} {event} {node}\n").as_bytes())
-    };
+    let mut marker = Marker::open(marks)?;
     let (event, signal, usual_down_s) = match fault {
         Fault::Kill => ("kill", Some(Signal::KILL), 5),
         Fault::Stop => ("stop", Some(Signal::STOP), 10),
@@ -62,7 +72,7 @@ fn hit(
     let lives = Vec::from_iter(victims.iter().map(|&node| cluster.lives(node)));
     for &node in victims {
         signal.inspect(|&signal| cluster.nodes[node].signal_node(signal));
-        mark(event, node)?;
+        marker.mark(event, node)?;
     }
     if fault == Fault::Leave {
         cluster.leave(victims)?;
@@ -79,7 +89,7 @@ fn hit(
                 cluster.restart(node)?;
                 cluster.wait_for_mount(node)?;
             }
-            Ok(mark("up", node)?)
+            marker.mark("up", node)
         });
     }
     std::thread::sleep(Duration::from_secs(down_s.unwrap_or(usual_down_s)));
@@ -94,7 +104,7 @@ fn hit(
     }
     victims.iter().try_for_each(|&node| {
         cluster.wait_for_mount(node)?;
-        Ok(mark("up", node)?)
+        marker.mark("up", node)
     })
 }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use allmend_rig::Process;
+use allmend_rig::{Process, find_nodes};
 
 use super::cluster::Cluster;
 
@@ -14,6 +14,7 @@ pub struct Meter {
 
 impl Meter {
     pub fn start(cluster: &Cluster) -> Meter {
+        find_nodes(&cluster.nodes);
         let processes = cluster.nodes.iter().chain([&cluster.disk]);
         let used = processes.filter_map(|process| Some((process.worker(), process.processor_time()?)));
         Meter { began: Instant::now(), used_by_pid: used.collect() }
@@ -21,6 +22,7 @@ impl Meter {
 
     pub fn read(&self, cluster: &Cluster) -> String {
         let elapsed = self.began.elapsed();
+        find_nodes(&cluster.nodes);
         let cores = |process: &Process| {
             let before = self.used_by_pid.get(&process.worker()).copied().unwrap_or_default();
             process.processor_time().unwrap_or_default().saturating_sub(before).div_duration_f64(elapsed)

@@ -7,6 +7,7 @@
 
 mod cluster;
 mod comparison;
+mod drill;
 mod faults;
 mod fill;
 mod meter;
@@ -50,12 +51,30 @@ pub fn run(options: &Options) -> Result<bool> {
     }
     let scratch = tempfile::Builder::new().prefix("allmend-measure-logs.").tempdir()?;
     let out = options.out.as_deref().unwrap_or(scratch.path());
-    let clean = run_all(options, out, &interrupt);
+    let run = if options.drills.is_empty() { run_all } else { run_drills };
+    let clean = run(options, out, &interrupt);
     if !matches!(clean, Ok(true)) {
         let kept = options.out.clone().unwrap_or_else(|| scratch.keep());
         println!("logs are in {}", kept.display());
     }
     clean
+}
+
+fn run_drills(options: &Options, out: &Path, interrupt: &Interrupt) -> Result<bool> {
+    let Some((_, System::Allmend(binary))) = options.systems()?.pop() else { unreachable!("it was checked") };
+    let mut clean = true;
+    for run in 1..=options.runs {
+        let logs = if options.runs == 1 { out.into() } else { out.join(format!("run{run}")) };
+        fs::create_dir_all(&logs).with_context(|| format!("cannot make {}", logs.display()))?;
+        if let Err(trouble) =
+            drill::run(&Trial { options, case: "", logs: &logs, interrupt, echo: false }, &binary)
+        {
+            interrupt.check()?;
+            println!("{:<11}{trouble:#}", "TROUBLE");
+            clean = false;
+        }
+    }
+    Ok(clean)
 }
 
 fn run_all(options: &Options, out: &Path, interrupt: &Interrupt) -> Result<bool> {

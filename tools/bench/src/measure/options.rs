@@ -1,9 +1,12 @@
 //! What a measurement can be asked for.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+
+use super::drill::Drill;
 
 /// The cases of `--all`.
 const ALL: [&str; 15] = [
@@ -44,22 +47,32 @@ pub enum System {
 }
 
 /// The options of `allmend measure`.
-#[derive(clap::Args)]
+#[derive(Clone, clap::Args)]
 pub struct Options {
     /// The allmend under test. [default: this one]
     #[arg(long, value_name = "[NAME=]PATH")]
-    binary: Option<String>,
+    pub(crate) binary: Option<String>,
     /// Alternate with another allmend, or with a directory of another file system's mounts, named 0, 1 and so on.
     #[arg(long, value_name = "[NAME=]PATH")]
-    against: Vec<String>,
+    pub(crate) against: Vec<String>,
     /// A workload and more options for the bench, such as "farm --warm". Give it once for each case.
     #[arg(long = "case", value_name = "WORKLOAD OPTIONS")]
-    cases: Vec<String>,
+    pub(crate) cases: Vec<String>,
     /// Run every workload, and farm under each condition.
     // It gains every row of a comparison. Off, since each case is a cluster and a run of its own; the total was not
     // measured. Turn it on before a release. It has no entry in the journal.
     #[arg(long, conflicts_with = "cases")]
-    all: bool,
+    pub(crate) all: bool,
+    /// In place of a case, time what befalls a whole farm at once. All of them, unless some are named.
+    #[arg(
+        long = "drill",
+        value_name = "DRILL,...",
+        value_delimiter = ',',
+        num_args = 0..=1,
+        default_missing_value = "kill-rack,stop-rack,blackout,costs,half",
+        conflicts_with_all = ["cases", "all", "against", "driver", "fault", "fill"]
+    )]
+    pub(crate) drills: Vec<Drill>,
     /// How many times to run each case on each system.
     #[arg(long, default_value_t = 1)]
     pub(crate) runs: usize,
@@ -108,6 +121,9 @@ pub struct Options {
     // to measure what the systemd unit runs. See `journal/decisions/rejoining.md`.
     #[arg(long, help_heading = "The cluster")]
     pub(crate) rejoin: bool,
+    /// Mount with --rack, so many nodes to a rack. [default: no racks, and a drill takes a sixteenth of the nodes for one]
+    #[arg(long, value_name = "N", help_heading = "The cluster")]
+    pub(crate) rack_size: Option<NonZeroUsize>,
     /// Add this much to every disk command and peer message.
     // It shows how many round trips a load waits for; `journal/checks/` has figures at 1 ms. Off, since it only
     // slows the cluster. Turn it on to predict a real network. See `journal/decisions/hot-directories.md`.
@@ -152,12 +168,21 @@ impl Options {
             self.fill_journals.is_none() || matches!(self.fault, Some(Fault::Kill | Fault::Stop)),
             "--fill-journals needs --fault kill or --fault stop"
         );
-        let only_ours = self.fault.is_some() || self.latency.is_some() || self.fill.is_some();
+        ensure!(
+            self.drills.is_empty() || self.nodes >= 2 * self.nodes_in_a_rack(),
+            "--drill needs at least two racks of nodes"
+        );
+        let only_ours =
+            !self.drills.is_empty() || self.fault.is_some() || self.latency.is_some() || self.fill.is_some();
         ensure!(
             !only_ours || self.systems()?.iter().all(|(_, system)| matches!(system, System::Allmend(_))),
-            "--fault, --latency and --fill cannot be applied to another file system's mounts"
+            "--drill, --fault, --latency and --fill cannot be applied to another file system's mounts"
         );
         Ok(())
+    }
+
+    pub(crate) fn nodes_in_a_rack(&self) -> usize {
+        self.rack_size.map_or(self.nodes.div_ceil(16), NonZeroUsize::get)
     }
 
     /// Each with its name.

@@ -62,9 +62,9 @@ impl Trial<'_> {
         options.fill.map(|percent| fill::volume(&cluster.mounts, percent)).transpose()?;
 
         let mut bench = self.start_bench(&cluster.mounts, true)?;
-        until(Duration::MAX, || bench.stage() > Stage::SettingUp);
+        bench.await_measuring();
         let meter = Meter::start(&cluster);
-        let mut measuring = || bench.stage() == Stage::Measuring;
+        let mut measuring = || bench.is_measuring();
         if let Some(fault) = options.fault {
             match faults::inject(&mut cluster, options, fault, &self.logs.join("marks"), &mut measuring) {
                 Ok(replays) => outcome.remarks.extend(replays.map(|text| ("replayed", text))),
@@ -84,7 +84,7 @@ impl Trial<'_> {
         Ok(())
     }
 
-    fn start_bench(&self, mounts: &[PathBuf], keep: bool) -> Result<Bench<'_>> {
+    pub fn start_bench(&self, mounts: &[PathBuf], keep: bool) -> Result<Bench<'_>> {
         let mut command = Command::new(self.options.driver.clone().map_or_else(std::env::current_exe, Ok)?);
         if self.options.driver.is_none() {
             command.arg("bench").args(keep.then_some("--keep"));
@@ -116,7 +116,7 @@ enum Stage {
     Reporting,
 }
 
-struct Bench<'a> {
+pub struct Bench<'a> {
     trial: &'a Trial<'a>,
     process: Process,
     log: File,
@@ -125,6 +125,15 @@ struct Bench<'a> {
 }
 
 impl Bench<'_> {
+    /// Waits until it has begun to measure, or has ended.
+    pub fn await_measuring(&mut self) {
+        until(Duration::MAX, || self.stage() > Stage::SettingUp);
+    }
+
+    pub fn is_measuring(&mut self) -> bool {
+        self.stage() == Stage::Measuring
+    }
+
     fn stage(&mut self) -> Stage {
         let over = self.process.exit_status().is_some() || self.trial.interrupt.has_come();
         let _none_yet = self.log.read_to_string(&mut self.unfinished_line);
@@ -143,7 +152,7 @@ impl Bench<'_> {
         if over { Stage::Reporting } else { self.stage }
     }
 
-    fn finish(mut self, outcome: &mut Outcome) {
+    pub fn finish(mut self, outcome: &mut Outcome) {
         until(Duration::MAX, || self.stage() == Stage::Reporting);
         until(EXIT_PATIENCE, || self.process.exit_status().is_some() || self.trial.interrupt.has_come());
         let record = fs::read(self.trial.logs.join("record.json")).ok();
