@@ -102,7 +102,8 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn wait_for_mount(&mut self, node: usize) -> Result<()> {
-        let (mounted, process) = (|| is_mounted(&self.mounts[node]), &self.nodes[node]);
+        let (mounted, process) =
+            (|| is_mounted(&self.mounts[node]) && self.lives(node) > 0, &self.nodes[node]);
         until(PATIENCE, || mounted() || process.exit_status().is_some());
         ensure!(
             mounted() && process.exit_status().is_none(),
