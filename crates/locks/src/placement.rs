@@ -8,11 +8,11 @@
 //! named none is a rack by itself, so without racks this is the order that earlier releases use.
 
 use std::cmp::Reverse;
+use std::rc::Rc;
 
-use allmend_cluster::{Standing, View};
+use allmend_cluster::{Member, Standing, View};
 use allmend_format::keepers::KEEPERS_MAX;
 use allmend_format::{NodeId, Rack};
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -68,12 +68,13 @@ type Candidates = SmallVec<[NodeId; CANDIDATES_MAX]>;
 /// A view, worked out for looking things up.
 pub(crate) struct Placement {
     pub view_number: u64,
-    standings: FxHashMap<NodeId, Standing>,
+    /// By slot.
+    members: Vec<Option<Member>>,
     /// Whether any member is suspected or dead.
     pub has_silent: bool,
     /// See [`View::lingering`].
     pub lingering: Vec<NodeId>,
-    candidates: Vec<Candidates>,
+    candidates: Rc<[Candidates]>,
 }
 
 impl Placement {
@@ -81,36 +82,41 @@ impl Placement {
     pub(crate) fn empty(partitions: u16) -> Self {
         Self {
             view_number: 0,
-            standings: FxHashMap::default(),
+            members: Vec::new(),
             has_silent: false,
             lingering: Vec::new(),
-            candidates: vec![Candidates::new(); partitions.into()],
+            candidates: vec![Candidates::new(); partitions.into()].into(),
         }
     }
 
     /// The placement for a later view. Partitions that lost no keeper need only consider the newcomers.
     pub(crate) fn next(&self, view: &View) -> Self {
-        let standings: FxHashMap<_, _> =
-            view.members.iter().map(|member| (member.node, member.standing)).collect();
-        let is_active = |node: &NodeId| standings.get(node) == Some(&Standing::Active);
-        let active = view.members.iter().filter(|member| member.standing == Standing::Active);
-        let active = Vec::from_iter(active.map(|member| (member.node, member.traits.rack())));
-        let racks = FxHashMap::from_iter(active.iter().copied());
-        let newcomers = Vec::from_iter(active.iter().copied().filter(|(node, _)| !self.is_active(*node)));
-        let candidates = self.partitions().map(|partition| match &self.candidates[partition.index()] {
-            known if !known.iter().all(is_active) => best(partition, active.iter().copied()),
-            known if newcomers.is_empty() => known.clone(),
-            known => {
-                best(partition, known.iter().map(|it| (*it, racks[it])).chain(newcomers.iter().copied()))
-            }
-        });
-        Self {
+        let mut members = vec![None; view.members.last().map_or(0, |last| usize::from(last.node.slot.0) + 1)];
+        view.members.iter().for_each(|member| members[usize::from(member.node.slot.0)] = Some(*member));
+        let next = Self {
             view_number: view.number,
-            candidates: candidates.collect(),
-            standings,
+            members,
             has_silent: view.members.iter().any(|member| member.standing.is_silent()),
             lingering: view.lingering.clone(),
+            candidates: self.candidates.clone(),
+        };
+        let active = view.members.iter().filter(|member| member.standing == Standing::Active);
+        let active = Vec::from_iter(active.map(|member| (member.node, member.traits.rack())));
+        let newcomers = Vec::from_iter(active.iter().copied().filter(|(node, _)| !self.is_active(*node)));
+        let has_lost_any = self.members().any(|node| self.is_active(node) && !next.is_active(node));
+        // Most views of a recovery change no keeper.
+        if newcomers.is_empty() && !has_lost_any {
+            return next;
         }
+        let with_rack = |node: &NodeId| (*node, next.member(*node).and_then(|member| member.traits.rack()));
+        let candidates = self.partitions().map(|partition| match &self.candidates[partition.index()] {
+            known if !known.iter().all(|node| next.is_active(*node)) => {
+                best(partition, active.iter().copied())
+            }
+            known if newcomers.is_empty() => Candidates::from_slice(known),
+            known => best(partition, known.iter().map(with_rack).chain(newcomers.iter().copied())),
+        });
+        Self { candidates: candidates.collect(), ..next }
     }
 
     pub(crate) fn partitions(&self) -> impl Iterator<Item = Partition> + use<> {
@@ -137,17 +143,21 @@ impl Placement {
     }
 
     pub(crate) fn members(&self) -> impl Iterator<Item = NodeId> {
-        self.standings.keys().copied()
+        self.members.iter().flatten().map(|member| member.node)
     }
 
     /// `None` means gone for good: a node that we have heard of is in our view unless it has left it,
     /// because a message never arrives ahead of its sender's view.
     pub(crate) fn standing(&self, node: NodeId) -> Option<Standing> {
-        self.standings.get(&node).copied()
+        self.member(node).map(|member| member.standing)
+    }
+
+    fn member(&self, node: NodeId) -> Option<Member> {
+        self.members.get(usize::from(node.slot.0))?.filter(|member| member.node == node)
     }
 
     pub(crate) fn is_member(&self, node: NodeId) -> bool {
-        self.standings.contains_key(&node)
+        self.member(node).is_some()
     }
 
     /// Whether the tables must go on listing what it holds, or held when it died.
@@ -180,25 +190,30 @@ impl Placement {
 fn best(partition: Partition, nodes: impl Iterator<Item = (NodeId, Option<Rack>)>) -> Candidates {
     // Each with the number of those in its rack that rank higher.
     let mut best = SmallVec::<[(usize, _, Option<Rack>); CANDIDATES_MAX + 1]>::new();
+    // The hash that a node must reach to get in, even if it is the best of its rack. Nearly all fall short of it.
+    let mut bar = Reverse(0);
     for (node, rack) in nodes {
         let (rank, is_mate) = (partition.rank(node), |other: Option<Rack>| rack.is_some() && other == rack);
-        let ahead = || best.iter().filter(|(_, other, its)| is_mate(*its) && *other < rank).count();
-        let comes_after = |ahead, worst: &(usize, _, _)| (ahead, rank) > (worst.0, worst.1);
-        if best.get(CANDIDATES_MAX - 1).is_some_and(|it| comes_after(0, it) || comes_after(ahead(), it)) {
+        if rank.0 > bar {
             continue;
         }
-        let ahead = ahead();
+        let ahead = best.iter().filter(|(_, other, its)| is_mate(*its) && *other < rank).count();
+        if best.get(CANDIDATES_MAX - 1).is_some_and(|worst| (ahead, rank) > (worst.0, worst.1)) {
+            continue;
+        }
         best.iter_mut().filter(|(_, other, its)| is_mate(*its) && *other > rank).for_each(|it| it.0 += 1);
         best.push((ahead, rank, rack));
         best.sort_unstable_by_key(|(ahead, rank, _)| (*ahead, *rank));
         best.truncate(CANDIDATES_MAX);
+        if let Some((0, (hash, _), _)) = best.get(CANDIDATES_MAX - 1) {
+            bar = *hash;
+        }
     }
     best.into_iter().map(|(_, (_, node), _)| node).collect()
 }
 
 #[cfg(test)]
 mod tests {
-    use allmend_cluster::Member;
     use allmend_format::{Slot, Traits};
     use proptest::prelude::*;
 
