@@ -255,5 +255,5 @@ fn identify(keys: &Keys, isid: u64, controller: usize) -> Result<Option<Port>, R
     if keys.get("TargetName").ok_or(INCOMPLETE)? != TARGET_NAME {
         return Err(Refusal(0x0203, "a login to another target"));
     }
-    Ok(Some(Port { name: name.to_owned(), isid, controller }))
+    Ok(Some(Port { name: name.into(), isid, controller }))
 }

@@ -162,7 +162,7 @@ impl Nexus {
     pub fn report(&self, registered: bool) -> InitiatorReport {
         let connection = held(self.connection.lock());
         InitiatorReport {
-            name: self.port.name.clone(),
+            name: self.port.name.to_string(),
             isid: self.port.isid,
             controller: self.port.controller,
             address: connection.as_ref().map(|connected| connected.peer.to_string()).unwrap_or_default(),

@@ -1,6 +1,7 @@
 //! The rules of persistent reservations (SPC-4, 5.13), as a pure state machine.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use allmend_iscsi::ReservationKind;
 use allmend_iscsi::wire::scsi::{Sense, action};
@@ -14,7 +15,7 @@ pub(crate) const REGISTRATIONS_MAX: u32 = 4096;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(from = "(String, u64)", into = "(String, u64)")]
 pub(crate) struct Port {
-    pub name: String,
+    pub name: Arc<str>,
     pub isid: u64,
     pub controller: usize,
 }
@@ -24,13 +25,13 @@ const ISID_BITS: u32 = 48;
 
 impl From<Port> for (String, u64) {
     fn from(port: Port) -> Self {
-        (port.name, (port.controller as u64) << ISID_BITS | port.isid)
+        (port.name.to_string(), (port.controller as u64) << ISID_BITS | port.isid)
     }
 }
 
 impl From<(String, u64)> for Port {
     fn from((name, both): (String, u64)) -> Port {
-        Port { name, isid: both % (1 << ISID_BITS), controller: (both >> ISID_BITS) as usize }
+        Port { name: name.into(), isid: both % (1 << ISID_BITS), controller: (both >> ISID_BITS) as usize }
     }
 }
 
@@ -42,7 +43,7 @@ pub(crate) enum Access {
     Write,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Reservation {
     pub kind: ReservationKind,
     /// None when all registrants hold it.

@@ -174,7 +174,12 @@ impl Target {
         }
         let Effects { preempted, notice } = effects;
         let mut ports = held(self.ports.lock());
-        for nexus in ports.nexuses.values() {
+        // While the reservation stands as it did, a port's access changes only with its own registration.
+        let affected: Vec<_> = match new.reservation == old.reservation && notice.is_none() {
+            true => preempted.iter().chain([&by.port]).filter_map(|port| ports.nexuses.get(port)).collect(),
+            false => ports.nexuses.values().collect(),
+        };
+        for nexus in affected {
             let is_other = nexus.port != by.port;
             if preempted.contains(&nexus.port) {
                 nexus.tally.preempted.add(1);
@@ -331,7 +336,7 @@ mod tests {
         let target =
             Target::new(Arc::new(MemoryStore::new(1 << 20, 0)), &[], None, Faults::default(), 0).unwrap();
         let [fencer, victim] =
-            [1, 2].map(|isid| target.nexus(Port { name: "node".to_owned(), isid, controller: 0 }));
+            [1, 2].map(|isid| target.nexus(Port { name: "node".into(), isid, controller: 0 }));
         let send = |by: &Nexus, action, own_key, other_key| {
             let kind = Some(ReservationKind::WriteExclusiveAllRegistrants);
             let change = Change { action, kind, own_key, other_key, aptpl: true };
