@@ -210,7 +210,12 @@ impl Peers {
     }
 
     /// Reads and delivers what `peer` sends, until the connection ends, and returns why it did.
-    async fn read(self: &Rc<Self>, peer: NodeId, link: &RefCell<Link>, mut socket: ReadHalf) -> io::Error {
+    async fn read(
+        self: &Rc<Self>,
+        peer: NodeId,
+        link: &Rc<RefCell<Link>>,
+        mut socket: ReadHalf,
+    ) -> io::Error {
         let (mut input, mut cursor, mut view) = (BytesMut::new(), Cursor::default(), 0);
         loop {
             // All connections read through one shared buffer, so that each keeps only the bytes that it
@@ -227,6 +232,7 @@ impl Peers {
                 Ok(bytes) => bytes,
                 Err(error) => return error,
             };
+            self.tend(peer, link);
             if self.take_in(&mut link.borrow_mut(), &mut input, &mut cursor, &mut view).is_err() {
                 tracing::warn!("node {peer} sent a malformed frame");
                 return ErrorKind::InvalidData.into();

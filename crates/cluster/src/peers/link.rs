@@ -72,6 +72,8 @@ pub(super) struct Link {
     /// The last attempt to connect found that the peer is not there.
     pub is_refused: bool,
     pub is_closed: bool,
+    /// Whether it is among the links that are looked at in each tick.
+    pub is_tended: bool,
     /// How many sweeps have passed since an item was last sent or received (see `idle`).
     pub idle_sweeps: u8,
     /// How many connections there have been.

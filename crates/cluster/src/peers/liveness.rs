@@ -3,6 +3,7 @@
 //! A node tells its watchers at every heartbeat that it lives. Of any other peer it learns only by asking
 //! for an acknowledgement, which the peer owes by its next tick. All times are on the watch clock.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -46,11 +47,18 @@ impl Peers {
         }
     }
 
+    /// Has `link` looked at in each tick, until neither end owes the other an acknowledgement.
+    pub(super) fn tend(&self, peer: NodeId, link: &Rc<RefCell<Link>>) {
+        if !std::mem::replace(&mut link.borrow_mut().is_tended, true) {
+            self.tended.borrow_mut().push((peer, link.clone()));
+        }
+    }
+
     /// Sends the acknowledgements that found no ride, asks for those that are long in coming, and replaces
     /// connections that have stalled.
     fn tend_links(self: &Rc<Self>) -> Pace {
         let (time, mut pace) = (self.me.clock.now(), Pace::Idle);
-        for (peer, link) in self.links.borrow().iter() {
+        self.tended.borrow_mut().retain(|(peer, link)| {
             if link.borrow().sequence.owes_acknowledgement() {
                 link.borrow_mut().nudge();
             }
@@ -61,7 +69,10 @@ impl Peers {
             if link.borrow().is_unsettled() {
                 pace = Pace::Busy;
             }
-        }
+            let link = &mut *link.borrow_mut();
+            link.is_tended = !link.sequence.is_acknowledged() || link.sequence.owes_acknowledgement();
+            link.is_tended
+        });
         pace
     }
 
@@ -101,7 +112,7 @@ impl Peers {
 
     /// The peers that have owed one for `at_least`.
     pub fn unanswered(&self, at_least: Duration) -> BTreeMap<NodeId, Duration> {
-        let links = self.links.borrow();
+        let links = self.tended.borrow();
         let waits = links.iter().map(|(peer, link)| (*peer, self.wait_on(&link.borrow())));
         waits.filter(|(_, wait)| *wait >= at_least).collect()
     }

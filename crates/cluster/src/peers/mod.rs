@@ -61,6 +61,8 @@ pub(crate) struct Peers {
     protocols: Protocols,
     pub ip: IpAddr,
     links: RefCell<FxHashMap<NodeId, Rc<RefCell<Link>>>>,
+    /// Those of them on which an acknowledgement may be due, either way. Of a thousand, that is a few.
+    tended: RefCell<Vec<(NodeId, Rc<RefCell<Link>>)>>,
     /// For what this node sends to itself. Only its inbox and its calls are used.
     loopback: RefCell<Link>,
     /// The keys that the disk listed when it was last asked.
@@ -99,6 +101,7 @@ impl Peers {
             protocols,
             ip,
             links: RefCell::default(),
+            tended: RefCell::default(),
             loopback: RefCell::default(),
             listed_keys: RefCell::default(),
             listing: Mutex::default(),
@@ -190,6 +193,7 @@ impl Peers {
     fn reach(self: &Rc<Self>, peer: NodeId, give: impl FnOnce(&mut Link)) {
         if let Some(link) = self.link(peer) {
             give(&mut link.borrow_mut());
+            self.tend(peer, &link);
             if !link.borrow().is_connected() {
                 self.dial(peer, &link);
             }
