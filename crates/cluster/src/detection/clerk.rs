@@ -24,7 +24,7 @@ use crate::{Channel, Result};
 const PETITIONS: Channel = Channel(3);
 
 /// Among so few, a race is over sooner than a connection to the clerk is made.
-const RACERS_MAX: usize = 96;
+pub(crate) const RACERS_MAX: usize = 96;
 
 /// After each view the clerk waits this long for each member.
 const PAUSE_PER_MEMBER: Duration = Duration::from_micros(40);

@@ -69,7 +69,7 @@ pub(crate) async fn enter_view(me: &Registrant, node: NodeId, traits: Traits) ->
     failpoint("cluster.join.before_view").await;
     while me.views.roster().state(node) == Some(State::Absent) {
         clear_if_abandoned(me).await?;
-        me.record_in_view(|roster| roster.admit(node, traits)).await?;
+        me.record_without_haste(|roster| roster.admit(node, traits)).await?;
     }
     me.forget_bypasses(node).await?;
     me.renew_lease();
@@ -101,7 +101,7 @@ async fn give_up_slot(me: &Registrant) -> Result<()> {
         };
         me.edit_control(node.slot, free).await?;
         failpoint("cluster.leave.before_view").await;
-        me.record_in_view(|roster| roster.remove(node)).await?;
+        me.record_without_haste(|roster| roster.remove(node)).await?;
     }
     Ok(())
 }

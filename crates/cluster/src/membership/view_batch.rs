@@ -16,6 +16,7 @@ use allmend_format::slot::Control;
 use allmend_format::view::{Entry, Roster, State};
 
 use crate::Result;
+use crate::detection::clerk::RACERS_MAX;
 use crate::liveness::registrant::Registrant;
 use crate::sectors::slots;
 
@@ -26,6 +27,9 @@ const LONE_ATTEMPTS: u32 = 3;
 /// control sectors before one of them has served the rest.
 const WAIT_PER_SLOT: Duration = Duration::from_micros(500);
 
+/// A view that is younger than this is taken for a sign of a crowd.
+const FRESH: Duration = Duration::from_millis(500);
+
 impl Registrant {
     /// Applies `change` to the view, as `ViewStore::edit` does. The change must only repeat what a control
     /// sector durably says, so that another node may make it instead.
@@ -33,6 +37,19 @@ impl Registrant {
         if self.views.try_edit(LONE_ATTEMPTS, &change).await?.is_some() {
             return Ok(());
         }
+        self.record_with_the_crowd(change).await
+    }
+
+    /// The same, for a change that no other node waits for. In a large cluster whose view has only just changed, it does
+    /// not even try alone. Nodes that come one after another would each win, and every view is work for every member.
+    pub async fn record_without_haste(&self, change: impl Fn(&mut Roster)) -> Result<()> {
+        match self.views.view().members.len() > RACERS_MAX && self.views.installed_at().elapsed() < FRESH {
+            true => self.record_with_the_crowd(change).await,
+            false => self.record_in_view(change).await,
+        }
+    }
+
+    async fn record_with_the_crowd(&self, change: impl Fn(&mut Roster)) -> Result<()> {
         let is_recorded = |roster: &Roster| {
             let mut changed = roster.clone();
             change(&mut changed);

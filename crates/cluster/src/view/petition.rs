@@ -13,6 +13,8 @@ pub(crate) enum Petition {
     Expire(NodeId),
     /// Its slot has been freed.
     Remove(NodeId),
+    /// It has begun to leave. A clerk before protocol 11 ignores this.
+    Relieve(NodeId),
 }
 
 impl Petition {
@@ -23,6 +25,7 @@ impl Petition {
                 roster.shift(node, &[&State::EVICTABLE[..], &[State::Evicted]].concat(), State::Expired)
             }
             Self::Remove(node) => roster.remove(node),
+            Self::Relieve(node) => roster.shift(node, &[State::Active], State::Leaving),
         }
     }
 
@@ -31,6 +34,7 @@ impl Petition {
             Self::Distrust(node) => !roster.trusts(node),
             Self::Expire(node) => roster.is_over(node) || roster.state(node) == Some(State::Absent),
             Self::Remove(node) => roster.state(node).is_none(),
+            Self::Relieve(node) => roster.state(node) != Some(State::Active),
         }
     }
 
@@ -41,6 +45,7 @@ impl Petition {
                 Self::Distrust(node) => (0, node),
                 Self::Expire(node) => (1, node),
                 Self::Remove(node) => (2, node),
+                Self::Relieve(node) => (3, node),
             };
             bytes.put_u8(kind);
             bytes.put_u16_le(node.slot.0);
@@ -51,7 +56,8 @@ impl Petition {
 
     /// Takes the next one off `bytes`.
     pub fn decode(bytes: &mut Bytes) -> Option<Self> {
-        let kind = [Self::Distrust, Self::Expire, Self::Remove].get(usize::from(bytes.try_get_u8().ok()?))?;
+        let kind = [Self::Distrust, Self::Expire, Self::Remove, Self::Relieve]
+            .get(usize::from(bytes.try_get_u8().ok()?))?;
         Some(kind(NodeId {
             slot: Slot(bytes.try_get_u16_le().ok()?),
             generation: bytes.try_get_u32_le().ok()?,
