@@ -38,6 +38,9 @@ impl Protocols {
     /// The first in which one node adds up for all how full the volume is.
     pub const TREASURERS: u16 = 10;
 
+    /// The first in which one node polls the quotas for all.
+    pub const QUOTA_BOOKS: u16 = 11;
+
     /// The first in which a node lets an idle connection stay closed.
     pub const IDLE_LINKS: u16 = 10;
 

@@ -55,6 +55,18 @@ pub const SERIES: Channel = Channel(180);
 /// What do you use of these quotas, and how much more may you take?
 pub const QUOTA_POLL: Channel = Channel(145);
 
+/// For the treasurer: what do the others use of this quota, and how much more may they take?
+pub const QUOTA_SUM: Channel = Channel(200);
+
+/// From the treasurer: what is your share of this quota? Say when it changes.
+pub const QUOTA_SHARE: Channel = Channel(201);
+
+/// My use of this quota has changed.
+pub const QUOTA_STIRRED: Channel = Channel(202);
+
+/// Remember that I use this much of this quota.
+pub const QUOTA_WITNESS: Channel = Channel(203);
+
 /// Read the quota file again.
 pub const QUOTAS_CHANGED: Channel = Channel(146);
 

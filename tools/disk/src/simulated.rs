@@ -121,7 +121,7 @@ impl SimDisk {
     /// Sends CLEAR or RELEASE from a port of its own, as an administrator might. No connection breaks.
     pub fn end_reservation(&self, action: u8) {
         let target = self.target();
-        let nexus = target.nexus(Port { name: "administrator".to_owned(), isid: 0, controller: 0 });
+        let nexus = target.nexus(Port { name: "administrator".into(), isid: 0, controller: 0 });
         let kind = Some(ReservationKind::WriteExclusiveAllRegistrants);
         for (action, own_key) in [(action::REGISTER_AND_IGNORE, 0), (action, 1)] {
             let change = Change { action, kind, own_key, other_key: 1, aptpl: true };

@@ -32,6 +32,8 @@ pub(super) struct Accounts {
     unhurried: BTreeSet<FileId>,
     /// One for each quota of the table.
     accounts: FxHashMap<QuotaId, Account>,
+    /// What to do when the use of a quota next changes (see `book`).
+    pub promises: FxHashMap<QuotaId, Box<dyn FnOnce()>>,
 }
 
 impl Accounts {
@@ -127,6 +129,9 @@ impl Accounts {
     fn for_each_around(&mut self, label: QuotaId, mut change: impl FnMut(&mut Account)) {
         for quota in self.table.around(Some(label)) {
             change(self.accounts.get_mut(&quota.id).expect("every quota has an account"));
+            if let Some(tell) = self.promises.remove(&quota.id) {
+                tell();
+            }
         }
     }
 }

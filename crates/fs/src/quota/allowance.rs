@@ -1,7 +1,7 @@
 //! Allowances: how a node keeps within a limit without asking anybody at each call.
 //!
 //! A node may let its own use of a quota rise to a *ceiling*. To raise that, it notes the ceiling that it seeks, then
-//! polls every member, and takes only what fits beside their ceilings. Of two nodes that do so at once, at least one
+//! learns of every member's, and takes only what fits beside those. Of two nodes that do so at once, at least one
 //! sees what the other seeks. So **the ceilings never add up to more than the limit.**
 //!
 //! A silent node is not waited for, and counts with the use that it last told. The limit can therefore be overshot by
@@ -17,9 +17,11 @@ use std::time::Duration;
 use allmend_env::{self as env, Instant};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::quota::{Amount, Limits, QuotaId};
+use futures::future::join;
 use tokio::sync::Mutex;
 
 use super::Quotas;
+use super::book::Depth;
 use super::poll::QuotaShare;
 use crate::{Error, Result, interrupt};
 
@@ -142,6 +144,12 @@ impl Account {
         let floor = Amount { blocks: BLOCKS_FLOOR / nodes, files: FILES_FLOOR };
         let fair = part(self.limit, PARTS_OF_LIMIT * nodes).max(floor).min(part(self.room, 2 * nodes));
         self.limit.zip(fair, |limit, fair| if limit == UNLIMITED { 0 } else { fair.max(0) })
+    }
+
+    /// Whether there is room for all of the raise, and for the call that is waiting.
+    fn fits_beside(&self, others: QuotaShare) -> bool {
+        let room = self.limit - (others.ceiling + self.used).max(Amount::ZERO);
+        self.raise.is_none_or(|raise| covers(room, raise.need.max(raise.ceiling - self.used)))
     }
 
     /// Takes as much of the raise that was sought as fits beside the sum of the `others`' shares.
@@ -281,18 +289,33 @@ impl Quotas {
             account.turn.clone()
         };
         let Some(turn) = self.with_account(quota, seek) else { return Ok(Verdict::Granted) };
-        let polled = self.poll(&[quota], recalls).await;
+        let polled = self.poll_for_raise(quota, recalls).await;
         env::failpoint("fs.quota.after_poll").await;
         let conclude = |account: &mut Account| match polled {
             // A new account is another caller's to raise.
             _ if !Arc::ptr_eq(&account.turn, &turn) => Ok(Verdict::Granted),
-            Ok(others) => Ok(account.conclude(others[0], nodes)),
+            Ok(others) => Ok(account.conclude(others, nodes)),
             Err(error) => {
                 account.raise = None;
                 Err(error)
             }
         };
         self.with_account(quota, conclude).unwrap_or(Ok(Verdict::Granted))
+    }
+
+    /// The sum of the others' shares. It is exact, unless all that is sought fits beside it.
+    async fn poll_for_raise(&self, quota: QuotaId, recalls: bool) -> Result<QuotaShare> {
+        let poll = async {
+            match self.others_share(quota, if recalls { Depth::Recalling } else { Depth::Recent }).await? {
+                (others, Depth::Recent)
+                    if self.with_account(quota, |it| it.fits_beside(others)) == Some(false) =>
+                {
+                    Ok(self.others_share(quota, Depth::Exact).await?.0)
+                }
+                (others, _) => Ok(others),
+            }
+        };
+        join(poll, self.tell_witnesses(quota)).await.0
     }
 
     /// `None` if the quota is gone.

@@ -3,13 +3,14 @@
 //! Every inode is labelled with the quota that it is charged to (XFS says project ID), and each transaction changes its slot's counters
 //! along with the inode (`accounts`). So the counts are exact after any crash. A call that would use more first takes
 //! a [`Charge`] out of its node's *allowance*, which costs no message. When that runs out, the node polls the others
-//! and raises it (`allowance`, `poll`). The limits are in a nameless file, of which every node has a copy (`table`).
+//! and raises it (`allowance`, `poll`, `book`). The limits are in a nameless file, of which every node has a copy (`table`).
 //! `admin::quotas` changes that file, and relabels a tree whose quota is added or removed.
 //!
 //! A file that has no label meets none of this.
 
 mod accounts;
 mod allowance;
+mod book;
 mod poll;
 mod table;
 
@@ -24,6 +25,7 @@ use tokio::sync::Notify;
 
 use self::accounts::Accounts;
 pub(crate) use self::allowance::Charge;
+use self::book::Books;
 use self::poll::Others;
 pub(crate) use self::table::{QuotaTable, Relabelling};
 use crate::volume::Volume;
@@ -37,6 +39,7 @@ pub(crate) struct Quotas {
     pub file: Cell<Option<FileId>>,
     accounts: RefCell<Accounts>,
     others: Others,
+    books: Books,
     /// Signalled when this node has begun to add or to remove a quota.
     pub has_work: Notify,
 }
@@ -49,8 +52,8 @@ pub(crate) trait Sweep {
 
 impl Quotas {
     pub fn new(volume: Rc<Volume>, sweep: Weak<dyn Sweep>) -> Rc<Self> {
-        let (file, accounts, others, has_work) = Default::default();
-        Rc::new(Self { volume, sweep, file, accounts, others, has_work })
+        let (file, accounts, others, books, has_work) = Default::default();
+        Rc::new(Self { volume, sweep, file, accounts, others, books, has_work })
     }
 
     /// Counts the change of an inode in the transaction being appended. `None` stands for a file that does not exist.

@@ -8,15 +8,17 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::{Standing, View};
+use allmend_cluster::{Channel, Standing, View};
 use allmend_env::{self as env, Instant};
 use allmend_format::quota::{Amount, QuotaId};
-use allmend_format::{BlockKind, NodeId, Slot};
+use allmend_format::{BlockKind, NodeId, Protocols, Slot};
 use futures::future::join_all;
 use rustc_hash::FxHashMap;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::Quotas;
+use super::book::Depth;
 use super::table::QuotaTable;
 use crate::peers::QUOTA_POLL;
 use crate::{Error, Result};
@@ -24,8 +26,8 @@ use crate::{Error, Result};
 /// A member that takes longer than this to answer is checked on.
 const PATIENCE: Duration = Duration::from_millis(50);
 
-/// How long [`Quotas::recent_use`] reuses the other nodes' figures.
-const FRESH: Duration = Duration::from_millis(100);
+/// How long [`Quotas::recent_use`] reuses the other nodes' figures. The treasurer does so for as long again.
+pub(super) const FRESH: Duration = Duration::from_millis(50);
 
 /// A read without a lock may overlap a write, and is then repeated.
 const READS_MAX: usize = 3;
@@ -61,13 +63,27 @@ pub(super) struct Answer {
 }
 
 /// The shares of the members that have answered one poll.
-type Answers = FxHashMap<Slot, Vec<Option<QuotaShare>>>;
+pub(super) type Answers = FxHashMap<Slot, Vec<Option<QuotaShare>>>;
+
+/// A node's use, as it has told another.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Told {
+    /// When, on its own clock. Zero if that is not known.
+    at_ns: u64,
+    used: Amount,
+}
+
+impl From<Amount> for Told {
+    fn from(used: Amount) -> Self {
+        Self { at_ns: 0, used }
+    }
+}
 
 /// What this node remembers of the other slots.
 #[derive(Default)]
 pub(super) struct Others {
     /// The use that each member has last told.
-    told: RefCell<FxHashMap<(NodeId, QuotaId), Amount>>,
+    told: RefCell<FxHashMap<(NodeId, QuotaId), Told>>,
     stored: RefCell<Stored>,
     /// When each quota was last polled for its use alone, and the sum.
     recent: RefCell<FxHashMap<QuotaId, (Instant, Amount)>>,
@@ -96,6 +112,15 @@ impl QuotaShare {
 }
 
 impl Others {
+    /// Remembers what `node` has `told`, unless something later is known.
+    pub fn note(&self, node: NodeId, quota: QuotaId, told: Told) {
+        let mut all = self.told.borrow_mut();
+        let known = all.entry((node, quota)).or_insert(told);
+        if known.at_ns < told.at_ns {
+            *known = told;
+        }
+    }
+
     /// Adds up the shares of `slots` in each of `quotas`. It goes by their `answers`, or else by what their members have
     /// told, or else by the disk. An error names the slots that must be read first.
     fn add_up(
@@ -113,10 +138,14 @@ impl Others {
         }
         let (mut sums, mut unread) = (vec![QuotaShare::default(); quotas.len()], Vec::new());
         for slot in slots {
-            let member = view.members.iter().map(|member| member.node).find(|node| node.slot == slot);
+            let member = view
+                .members
+                .binary_search_by_key(&slot, |it| it.node.slot)
+                .ok()
+                .map(|it| view.members[it].node);
             let (answer, on_disk) = (answers.get(&slot), stored.slots.get(&slot));
             for (index, quota) in quotas.iter().enumerate() {
-                let told = || told.get(&(member?, *quota)).copied();
+                let told = || Some(told.get(&(member?, *quota))?.used);
                 let on_disk = || Some(on_disk?.get(quota).copied().unwrap_or_default());
                 let answered = answer.and_then(|shares| *shares.get(index)?);
                 let Some(share) = answered.or_else(|| told().or_else(on_disk).map(QuotaShare::fixed)) else {
@@ -154,7 +183,7 @@ impl Quotas {
         let others = match recent.filter(|(polled, _)| polled.elapsed() <= FRESH) {
             Some((_, others)) => others,
             None => {
-                let (polled, others) = (env::now(), self.poll(&[quota], false).await?[0].used);
+                let (polled, others) = (env::now(), self.others_share(quota, Depth::Recent).await?.0.used);
                 self.others.recent.borrow_mut().insert(quota, (polled, others));
                 others
             }
@@ -166,12 +195,12 @@ impl Quotas {
     pub(super) async fn poll(&self, quotas: &[QuotaId], recalls: bool) -> Result<Vec<QuotaShare>> {
         tokio::select! {
             biased;
-            shares = self.gather(quotas, recalls) => shares,
+            shares = self.gather(quotas, recalls) => Ok(shares),
             _ = self.volume.cluster.stopped() => Err(Error::Stopped),
         }
     }
 
-    async fn gather(&self, quotas: &[QuotaId], recalls: bool) -> Result<Vec<QuotaShare>> {
+    async fn gather(&self, quotas: &[QuotaId], recalls: bool) -> Vec<QuotaShare> {
         let (cluster, me) = (&self.volume.cluster, self.volume.cluster.me());
         // Nobody waits for a silent node's answer. Two that are cut off from each other must not both go on.
         _ = cluster.views().wait_for(|view| !is_silent(view, me)).await;
@@ -184,12 +213,21 @@ impl Quotas {
         let members = self.volume.members().into_iter().filter(|node| *node != me);
         let answers =
             join_all(members.map(async |node| Some((node.slot, self.hear(node, &poll).await?)))).await;
-        let answers: Answers = answers.into_iter().flatten().collect();
+        self.add_up_but_for(me.slot, quotas, &answers.into_iter().flatten().collect()).await
+    }
 
+    /// The sum of the shares of all slots but that of the `asker`, in each of `quotas`.
+    pub(super) async fn add_up_but_for(
+        &self,
+        asker: Slot,
+        quotas: &[QuotaId],
+        answers: &Answers,
+    ) -> Vec<QuotaShare> {
         loop {
-            let (view, table) = (cluster.view(), self.table());
-            let unread = match self.others.add_up(quotas, &answers, &view, &table, self.other_slots()) {
-                Ok(sums) => return Ok(sums),
+            let slots = self.volume.superblock.all_slots().filter(|slot| *slot != asker);
+            let (view, table) = (self.volume.cluster.view(), self.table());
+            let unread = match self.others.add_up(quotas, answers, &view, &table, slots) {
+                Ok(sums) => return sums,
                 Err(unread) => unread,
             };
             let read = self.read_stored(&table, &unread).await;
@@ -200,12 +238,14 @@ impl Quotas {
         }
     }
 
-    fn other_slots(&self) -> impl Iterator<Item = Slot> {
-        self.volume.superblock.all_slots().filter(|slot| *slot != self.volume.cluster.me().slot)
-    }
-
-    /// The shares of `node`. `None` if it is silent or has gone.
-    async fn hear(&self, node: NodeId, poll: &Poll) -> Option<Vec<Option<QuotaShare>>> {
+    /// The answer of `node`. `None` if it is silent, has gone, or does not speak this `version`.
+    pub(super) async fn hear_since<A: DeserializeOwned>(
+        &self,
+        version: u16,
+        node: NodeId,
+        channel: Channel,
+        question: &impl Serialize,
+    ) -> Option<A> {
         let mut views = self.volume.cluster.views();
         let check_on = async {
             loop {
@@ -214,20 +254,26 @@ impl Quotas {
             }
         };
         // The question goes out even to a silent node, so that it knows this one's use if it comes back.
-        let Answer { shares, hearsay } = tokio::select! {
+        tokio::select! {
             biased;
-            answer = self.volume.ask(node, QUOTA_POLL, poll) => answer?,
+            answer = self.volume.ask_since(version, node, channel, question) => answer,
             _ = views.wait_for(|view| is_silent(view, node)) => {
                 env::reached("a poll did without a silent node");
                 return None;
             }
             never = check_on => never,
-        };
+        }
+    }
+
+    /// The shares of `node`. `None` if it is silent or has gone.
+    async fn hear(&self, node: NodeId, poll: &Poll) -> Option<Vec<Option<QuotaShare>>> {
+        let Answer { shares, hearsay } =
+            self.hear_since(Protocols::SPOKEN.oldest, node, QUOTA_POLL, poll).await?;
         let mut told = self.others.told.borrow_mut();
         for ((quota, _), share) in poll.used.iter().zip(&shares) {
-            told.extend(share.map(|share| ((node, *quota), share.used)));
+            told.extend(share.map(|share| ((node, *quota), share.used.into())));
         }
-        hearsay.into_iter().for_each(|(key, used)| _ = told.entry(key).or_insert(used));
+        hearsay.into_iter().for_each(|(key, used)| _ = told.entry(key).or_insert(used.into()));
         Some(shares)
     }
 
@@ -274,6 +320,23 @@ impl Quotas {
         self.with_account(quota, |account| account.used).unwrap_or_default()
     }
 
+    pub(super) fn to_tell(&self, quota: QuotaId) -> Told {
+        Told { at_ns: env::now().as_nanos(), used: self.own_use(quota) }
+    }
+
+    /// Gives up the allowance, and has deleted files freed at once.
+    pub(super) fn recall(&self, quota: QuotaId) {
+        self.with_account(quota, |account| account.recall());
+        self.hurry_orphans([quota].into_iter());
+    }
+
+    /// What the silent members last told this node.
+    pub(super) fn hearsay(&self, quota: QuotaId) -> Vec<(NodeId, Told)> {
+        let (view, told) = (self.volume.cluster.view(), self.others.told.borrow());
+        let silent = view.members.iter().filter(|member| member.standing.is_silent());
+        silent.filter_map(|member| Some((member.node, *told.get(&(member.node, quota))?))).collect()
+    }
+
     fn hurry_orphans(&self, quotas: impl Iterator<Item = QuotaId>) {
         let Some(sweep) = self.sweep.upgrade() else { return };
         for quota in quotas {
@@ -284,6 +347,7 @@ impl Quotas {
 
     /// Answers the other nodes' polls. An answer waits for nothing.
     pub fn serve_polls(self: &Rc<Self>) {
+        self.serve_books();
         self.volume.serve_from(Rc::downgrade(self), QUOTA_POLL, async |quotas, asker, poll| {
             quotas.answer(asker, poll)
         });
@@ -291,21 +355,22 @@ impl Quotas {
 
     fn answer(&self, asker: NodeId, Poll { used, recalls }: Poll) -> Answer {
         let quotas = used.iter().map(|(quota, _)| *quota);
-        self.others.told.borrow_mut().extend(used.iter().map(|(quota, used)| ((asker, *quota), *used)));
+        self.others
+            .told
+            .borrow_mut()
+            .extend(used.iter().map(|(quota, used)| ((asker, *quota), (*used).into())));
         if recalls {
-            quotas.clone().for_each(|quota| _ = self.with_account(quota, |account| account.recall()));
-            self.hurry_orphans(quotas.clone());
+            quotas.clone().for_each(|quota| self.recall(quota));
         }
         let shares =
             quotas.clone().map(|quota| self.with_account(quota, |account| account.share())).collect();
-        let (view, told) = (self.volume.cluster.view(), self.others.told.borrow());
-        let silent = view.members.iter().filter(|member| member.standing.is_silent());
-        let keys = silent.flat_map(|member| quotas.clone().map(|quota| (member.node, quota)));
-        Answer { shares, hearsay: keys.filter_map(|key| Some((key, *told.get(&key)?))).collect() }
+        let hearsay =
+            |quota| self.hearsay(quota).into_iter().map(move |(node, told)| ((node, quota), told.used));
+        Answer { shares, hearsay: quotas.flat_map(hearsay).collect() }
     }
 }
 
 /// Whether `node` is suspected, dead or gone.
-fn is_silent(view: &View, node: NodeId) -> bool {
+pub(super) fn is_silent(view: &View, node: NodeId) -> bool {
     view.standing(node).is_none_or(Standing::is_silent)
 }

@@ -1,6 +1,7 @@
 //! Quotas on directory trees. The `fsck` that ends every test also holds the counters against the inodes.
 
 mod allowances;
+mod crowds;
 mod limits;
 mod relabelling;
 
