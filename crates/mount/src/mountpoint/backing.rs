@@ -13,6 +13,7 @@ use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
 use std::path::Path;
 
+use allmend_env::random;
 use rustix::fs::{CWD, FileType, MemfdFlags, Mode, OFlags, ftruncate, makedev, memfd_create, mknodat};
 use rustix::io::Errno;
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
@@ -86,7 +87,7 @@ fn enter_scratch() -> io::Result<()> {
     Ok(rustix::process::fchdir(root)?)
 }
 
-/// Sets up the first loop device that is free, and gives it this `path`. It is free again once nobody has it open.
+/// Sets up a loop device that is free, and gives it this `path`. It is free again once nobody has it open.
 fn take_loop_device(path: &Path) -> io::Result<OwnedFd> {
     let open = |path: &Path| rustix::fs::open(path, OFlags::RDWR | OFlags::CLOEXEC, Mode::empty());
     let (control, file) =
@@ -98,7 +99,7 @@ fn take_loop_device(path: &Path) -> io::Result<OwnedFd> {
         0.. => Ok(()),
         _ => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
     };
-    for number in LOOP_NUMBERS.filter(|it| !Path::new(&format!("/sys/block/loop{it}/loop")).exists()) {
+    for number in numbers_to_try() {
         // SAFETY: its argument is a number.
         match checked(unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_ADD, libc::c_ulong::from(number)) })
         {
@@ -120,6 +121,22 @@ fn take_loop_device(path: &Path) -> io::Result<OwnedFd> {
         }
     }
     Err(io::Error::other("every loop device is in use"))
+}
+
+/// Each free number, beginning with the lowest. Whoever loses a race has slept through the winner's tens of milliseconds
+/// in the kernel, so a crowd must not go on together. Each further number is drawn from four times as many.
+fn numbers_to_try() -> impl Iterator<Item = u32> {
+    let (mut untried, mut choices) = (Vec::from_iter(LOOP_NUMBERS.rev()), 1_usize);
+    std::iter::from_fn(move || {
+        while !untried.is_empty() {
+            let number = untried.remove(untried.len() - 1 - random() as usize % choices.min(untried.len()));
+            if !Path::new(&format!("/sys/block/loop{number}/loop")).exists() {
+                choices = LOOP_NUMBERS.len().min(choices * 4);
+                return Some(number);
+            }
+        }
+        None
+    })
 }
 
 fn device_number(number: u32) -> io::Result<rustix::fs::Dev> {
