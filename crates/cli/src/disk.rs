@@ -15,7 +15,7 @@ use clap::{Subcommand, ValueEnum};
 use serde_json::{Map, Value};
 
 use crate::connect::read_chap;
-use crate::process::{quit_signal, raise_priority};
+use crate::process::{quit_signal, raise_file_limit, raise_priority, reserve_descriptors};
 
 /// Serve a shared disk over iSCSI, inject faults into it, and measure it.
 #[derive(clap::Args)]
@@ -218,10 +218,15 @@ fn fault(text: &str) -> Result<(String, Value), &'static str> {
     Ok((name.replace('-', "_"), value))
 }
 
+/// Each session takes four, so this is room for two with each of the most nodes.
+const DESCRIPTORS: u64 = 16_384;
+
 pub fn run(Args { action }: Args) -> anyhow::Result<ExitCode> {
     match action {
         Action::Serve(args) => {
             raise_priority();
+            raise_file_limit();
+            reserve_descriptors(DESCRIPTORS);
             allmend_env::block_on(serve(args))?;
         }
         Action::Faults { served, preset, mut changes } => {

@@ -181,7 +181,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
     ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
-    reserve_descriptors();
+    reserve_descriptors(2 * u64::from(allmend_format::SLOTS_MAX));
     raise_priority();
     if args.rejoin && !Link::is_expected() {
         return args.supervise();

@@ -24,9 +24,8 @@ pub fn raise_file_limit() {
 
 /// Makes room for the descriptors of a large cluster. It must come before the second thread: from then on the kernel waits for
 /// a grace period of RCU each time that it doubles the table (`expand_fdtable`), which stops the caller for tens of milliseconds.
-pub fn reserve_descriptors() {
-    const DESCRIPTORS: u64 = 4096;
-    let room = getrlimit(Resource::Nofile).current.map_or(DESCRIPTORS, |limit| limit.min(DESCRIPTORS));
+pub fn reserve_descriptors(count: u64) {
+    let room = getrlimit(Resource::Nofile).current.map_or(count, |limit| limit.min(count));
     let _ = rustix::io::fcntl_dupfd_cloexec(std::io::stderr(), room as i32 - 1);
 }
 

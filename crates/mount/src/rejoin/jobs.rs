@@ -252,7 +252,13 @@ impl Jobs for Barred {
             if self.0.kills_losers {
                 return self.0.kill(&losers);
             }
-            let look = spawn_blocking(move || List::for_losers(&Machine, &losers, Process::all()));
+            let look = spawn_blocking(move || {
+                List::for_losers(
+                    &Machine,
+                    &losers,
+                    if losers.is_empty() { Vec::new() } else { Process::all() },
+                )
+            });
             let news = look.await.map_err(|error| error.to_string())??;
             if !news.processes.is_empty() {
                 let ids = Vec::from_iter(news.processes.iter().map(u32::to_string)).join(", ");
