@@ -94,7 +94,9 @@ pub(crate) async fn serve_as_clerk(node: Rc<Node>) {
                 }
             }
         };
-        if let Ok(Some(true)) = me.views.try_edit(ATTEMPTS, grant).await {
+        let outcome = me.views.try_edit(ATTEMPTS, grant).await;
+        petitions.iter().for_each(|(_, from)| peers.nudge(*from));
+        if let Ok(Some(true)) = outcome {
             tracing::debug!("wrote view {} for {} petitions", me.views.number(), petitions.len());
             reached("the clerk wrote a view for others");
             sleep(PAUSE_PER_MEMBER * me.views.view().members.len() as u32).await;

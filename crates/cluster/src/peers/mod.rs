@@ -42,8 +42,8 @@ use crate::view::store::Audience;
 
 const READ_BYTES: usize = 64 << 10;
 
-/// In a cluster of up to this many nodes, news of a failure is sent to everyone. In a larger one, making
-/// that many connections is enough load to cause more failures.
+/// In a cluster of up to this many nodes, the writer of a view spreads it. In a larger one that would keep it from writing
+/// the next. There a node hears of a view with the first message that needs it, or else at its next heartbeat.
 const EVERYONE_MAX: usize = 128;
 
 /// Tells apart the conversations of different layers: 0 to 7 are kept for this crate, 8 to 15 are the lock
@@ -158,6 +158,11 @@ impl Peers {
                 Err(_) => std::future::pending().await,
             }
         }
+    }
+
+    /// Tells `peer` of this node's view.
+    pub fn nudge(self: &Rc<Self>, peer: NodeId) {
+        self.reach(peer, Link::nudge);
     }
 
     /// Queues `item` for `to`, and lets `also` work on the same link. Nothing happens if that node is gone.
@@ -281,6 +286,7 @@ impl Peers {
         let mut views = self.me.views.subscribe();
         while views.changed().await.is_ok() {
             let (roster, audience) = (self.me.views.roster(), self.me.views.audience.take());
+            let audience = if roster.members().count() <= EVERYONE_MAX { audience } else { Audience::Nobody };
             let links: Vec<_> =
                 self.links.borrow().iter().map(|(peer, link)| (*peer, link.clone())).collect();
             for (peer, link) in links {
@@ -294,7 +300,7 @@ impl Peers {
                     link.borrow_mut().nudge();
                 }
             }
-            if audience == Audience::Everyone && roster.members().count() <= EVERYONE_MAX {
+            if audience == Audience::Everyone {
                 roster.members().for_each(|(peer, _)| self.reach(peer, Link::nudge));
             }
         }

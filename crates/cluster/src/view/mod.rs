@@ -67,6 +67,20 @@ impl View {
         Some(self.members[index].standing)
     }
 
+    /// The members that are not in the `later` view.
+    pub fn gone_in<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = &'a Member> {
+        self.changed_in(later).filter(|member| later.standing(member.node).is_none())
+    }
+
+    /// The members that stand otherwise in the `later` view, or not at all. It takes one pass over both.
+    pub fn changed_in<'a>(&'a self, later: &'a Self) -> impl Iterator<Item = &'a Member> {
+        let mut rest = later.members.iter().peekable();
+        self.members.iter().filter(move |member| {
+            while rest.next_if(|it| it.node < member.node).is_some() {}
+            rest.peek() != Some(member)
+        })
+    }
+
     /// The members in good standing.
     pub fn active(&self) -> impl Iterator<Item = NodeId> {
         self.members.iter().filter(|member| member.standing == Standing::Active).map(|member| member.node)

@@ -137,9 +137,9 @@ impl Fs {
         let mut before = views.borrow_and_update().clone();
         while views.changed().await.is_ok() {
             let view = views.borrow_and_update().clone();
-            let is_dead = |it: &Member| it.standing != Standing::Leaving && view.standing(it.node).is_none();
+            let is_dead = |it: &Member| it.standing != Standing::Leaving;
             let since = first_doubt.unwrap_or(now());
-            if let Some(kernel) = self.kernel_cache().filter(|_| before.members.iter().any(is_dead)) {
+            if let Some(kernel) = self.kernel_cache().filter(|_| before.gone_in(&view).any(is_dead)) {
                 let arrivals = self.arrivals.0.borrow().clone();
                 let recent = arrivals.iter().filter(|(when, _)| *when + MOVING_MAX >= since);
                 recent.for_each(|(_, dir)| kernel.catch_up_on(*dir));

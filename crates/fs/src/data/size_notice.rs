@@ -200,7 +200,7 @@ impl Fs {
         let mut before = views.borrow_and_update().clone();
         while views.changed().await.is_ok() {
             let view = views.borrow_and_update().clone();
-            let has_lost_one = before.members.iter().any(|member| view.standing(member.node).is_none());
+            let has_lost_one = before.gone_in(&view).next().is_some();
             before = view;
             let Some(kernel) = self.kernel_cache().filter(|_| has_lost_one) else { continue };
             let files: Vec<_> =

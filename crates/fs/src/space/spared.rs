@@ -134,7 +134,7 @@ impl Allocator {
             return;
         }
         let all_rejoin = spared.rejoins.get() && !self.cluster.has_feature(Feature::Racks);
-        for &Member { node, standing, traits } in &before.members {
+        for &Member { node, standing, traits } in before.changed_in(&view) {
             let may_rejoin = all_rejoin || traits.rejoins();
             if !may_rejoin || standing == Standing::Expired {
                 continue;
