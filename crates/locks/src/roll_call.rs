@@ -30,6 +30,9 @@ const ROUNDS_ALLOWED: u64 = 2;
 /// Rounds grow shorter again by one part in this many of the time that passes: a millisecond each second.
 const RECOVERY: u32 = 1000;
 
+/// They also lose half of their stretch for each time this long in which there was no round at all.
+const REST_HALF_LIFE: Duration = Duration::from_secs(2);
+
 /// A verdict after this long without one belongs to another incident.
 const CALM: Duration = Duration::from_secs(10);
 
@@ -86,6 +89,12 @@ impl RollCall {
         ROUND_MIN + stretch.saturating_sub(when.elapsed() / RECOVERY)
     }
 
+    /// Notes that this node has waited for nobody for so long. What it has learned of busy nodes may be long over.
+    fn rest(&self, time: Duration) {
+        let halvings = time.div_duration_f64(REST_HALF_LIFE) as u32;
+        self.stretch.update(|(stretch, when)| (stretch / (1 << halvings.min(16)), when));
+    }
+
     fn stretch_by(&self, quarters: u32) {
         if self.stretched_in.replace(self.round.get()) != self.round.get() || quarters > 1 {
             let longer = ROUND_MAX.min(self.length() + self.length() * quarters / 4);
@@ -98,7 +107,9 @@ impl RollCall {
 pub(crate) async fn run(node: Rc<Node>) {
     let (roll_call, mut mark) = (&node.roll_call, Default::default());
     loop {
-        node.waits.wait(roll_call.length()).await;
+        let (length, began) = (roll_call.length(), now());
+        node.waits.wait(length).await;
+        roll_call.rest(began.elapsed().saturating_sub(length));
         let round = roll_call.round.get();
         roll_call.round.set(round + 1);
         let requests = node.with(|state| state.cache.take_overdue(&mut mark));
