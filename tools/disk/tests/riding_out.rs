@@ -202,3 +202,19 @@ fn a_burst_that_is_sent_again_and_again_does_not_keep_heartbeats_from_the_disk()
         }
     });
 }
+
+#[test]
+fn a_first_login_is_tried_again_for_as_long_as_its_caller_has_patience() {
+    simulate(4, async || {
+        let server = new_disk(Faults::default());
+        server.host().pause();
+        let [brief, patient] = [10, 60].map(|seconds| {
+            let (url, login_patience) = (server.url(), Duration::from_secs(seconds.into()));
+            let options = allmend_iscsi::Options { login_patience, ..Default::default() };
+            host(seconds).spawn(async move { allmend_iscsi::connect(&url, options).await.is_ok() })
+        });
+        sleep(Duration::from_secs(30)).await;
+        server.host().resume();
+        assert_eq!((brief.await, patient.await), (false, true));
+    });
+}

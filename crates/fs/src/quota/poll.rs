@@ -259,7 +259,7 @@ impl Quotas {
             answer = self.volume.ask_since(version, node, channel, question) => answer,
             _ = views.wait_for(|view| is_silent(view, node)) => {
                 env::reached("a poll did without a silent node");
-                return None;
+                None
             }
             never = check_on => never,
         }
