@@ -19,6 +19,19 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(5);
 const HURRIED_LOOK: Duration = Duration::from_millis(1);
 const NEXT_LOOK: Duration = Duration::from_millis(100);
 
+/// A wait that lasts asks ever less often, down to this share of the first rate. It may be the questions that make it last.
+const SLOWEST: u32 = 32;
+
+/// Pauses that begin with `first`, and grow by a quarter each time.
+fn pauses(first: Duration) -> impl FnMut() -> Duration {
+    let mut next = first;
+    move || {
+        let pause = next;
+        next = (pause * 5 / 4).min(first * SLOWEST);
+        pause
+    }
+}
+
 /// How old a table may be. One that has been replaced lacks the pins that were made since.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Age {
@@ -41,15 +54,16 @@ impl Node {
         let is_troubled =
             self.with(|state| state.post.detours.is_anybody_slow() || state.post.placement.has_silent);
         sleep(if is_troubled { HURRIED_LOOK } else { self.roll_call.length() }).await;
+        let mut pause = pauses(NEXT_LOOK);
         loop {
             let Some(writer) = self.ask_who(Call::Writer, key, Age::Since(Epoch::default())).await else {
-                sleep(NEXT_LOOK).await;
+                sleep(pause()).await;
                 continue;
             };
             let _watched = Question::new(self, self.placement().partition_of(key), Some(writer));
             let is_silent =
                 |post: &Post| post.detours.is_slow(writer) || !post.placement.is_responsive(writer);
-            if timeout(NEXT_LOOK, self.until_rerouted(is_silent)).await.is_ok() {
+            if timeout(pause(), self.until_rerouted(is_silent)).await.is_ok() {
                 return;
             }
         }
@@ -57,6 +71,7 @@ impl Node {
 
     pub(crate) async fn ask_keeper(&self, question: fn(Key) -> Call, key: Key, age: Age) -> Vec<NodeId> {
         let partition = self.placement().partition_of(key);
+        let mut pause = pauses(RETRY_DELAY);
         loop {
             let _watched = Question::new(self, partition, None);
             let (route, keepers) = self.route(partition);
@@ -75,7 +90,7 @@ impl Node {
                 self.with(|state| {
                     keepers.iter().for_each(|it| state.post.tell_of_detour(*it, Pace::Urgent, partition))
                 });
-                sleep(RETRY_DELAY).await;
+                sleep(pause()).await;
                 None
             };
             tokio::select! {

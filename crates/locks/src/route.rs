@@ -5,6 +5,9 @@
 //! view safe makes this safe too. Nothing is written or broadcast for it. It travels ahead of each message about its
 //! partition, and whoever sends one without it is told. The next view ends all detours.
 
+use std::time::Duration;
+
+use allmend_env::{Instant, now};
 use allmend_format::NodeId;
 use allmend_format::keepers::KEEPERS_MAX;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -15,10 +18,19 @@ use crate::placement::{CANDIDATES_MAX, Keepers, Partition, Placement};
 /// The low bits of [`Epoch::detour`] say which of the partition's candidates are skipped. The rest count its detours.
 const SKIPPED: u32 = (1 << CANDIDATES_MAX) - 1;
 
+/// After so many detours of one partition in one view, the last is undone only once it has stood for so long.
+///
+/// A partition that a thousand nodes want keeps any keeper busy. If each of them could move it once, and all then asked again,
+/// it would never be served.
+const HASTY_DETOURS_MAX: u32 = 4;
+const SETTLED: Duration = Duration::from_secs(5);
+
 /// The detours that this node knows of in its view, and what it goes by in choosing more.
 #[derive(Default)]
 pub(crate) struct Detours {
     known: FxHashMap<Partition, (Epoch, Keepers)>,
+    /// When this node learned of each.
+    learned_at: FxHashMap<Partition, Instant>,
     /// The active members that do not answer this node (see `roll_call`).
     slow: Vec<NodeId>,
     /// The partitions in which this node has lately undone an earlier choice. Nodes that
@@ -39,6 +51,7 @@ impl Detours {
     pub(crate) fn end(&mut self, placement: &Placement) -> Vec<(Partition, NodeId)> {
         self.slow.retain(|node| placement.is_active(*node));
         self.overruled.clear();
+        self.learned_at.clear();
         self.known.drain().map(|(partition, (_, keepers))| (partition, keepers[0])).collect()
     }
 
@@ -47,7 +60,10 @@ impl Detours {
         let is_news = epoch.view == placement.view_number
             && epoch.detour > self.get(partition).map_or(0, |(known, _)| known.detour);
         let keepers = is_news.then(|| keepers_without(placement.candidates(partition), epoch.detour));
-        keepers.flatten().map(|keepers| self.known.insert(partition, (epoch, keepers))).is_some()
+        let Some(keepers) = keepers.flatten() else { return false };
+        self.known.insert(partition, (epoch, keepers));
+        self.learned_at.insert(partition, now());
+        true
     }
 
     pub(crate) fn set_slow(&mut self, node: NodeId, is_slow: bool) {
@@ -83,6 +99,11 @@ impl Detours {
         let is_possible = |skipped| keepers_without(candidates, skipped).is_some();
         let skipped = match slow | last & SKIPPED {
             both if is_possible(both) => both,
+            _ if last >> CANDIDATES_MAX >= HASTY_DETOURS_MAX
+                && self.learned_at[&partition].elapsed() < SETTLED =>
+            {
+                return None;
+            }
             _ if is_possible(slow) && self.overruled.insert(partition) => slow,
             _ => return None,
         };
@@ -96,4 +117,43 @@ fn keepers_without(candidates: &[NodeId], detour: u32) -> Option<Keepers> {
     let left = candidates.iter().zip(0..).filter(|(_, place)| detour >> place & 1 == 0);
     Some(Keepers::from_iter(left.map(|(node, _)| *node).take(KEEPERS_MAX)))
         .filter(|it| it.len() == KEEPERS_MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use allmend_cluster::{Member, Standing, View};
+    use allmend_env::sim::Sim;
+    use allmend_format::Slot;
+
+    use super::*;
+
+    #[test]
+    fn a_crowd_that_finds_every_keeper_busy_soon_leaves_the_partition_where_it_is() {
+        Sim::new(0).block_on(async {
+            let member = |slot| Member {
+                node: NodeId { slot: Slot(slot), generation: 1 },
+                standing: Standing::Active,
+                traits: Default::default(),
+            };
+            let placement = Placement::empty(1).next(&View {
+                number: 1,
+                members: (0..100).map(member).collect(),
+                lingering: Vec::new(),
+            });
+            let (partition, mut epoch, mut node) =
+                (Partition(0), Epoch { view: 1, detour: 0 }, Detours::default());
+            for _ in 0..100 {
+                node = Detours::default();
+                node.learn(&placement, partition, epoch);
+                node.set_slow(
+                    keepers_without(placement.candidates(partition), epoch.detour).unwrap()[0],
+                    true,
+                );
+                epoch = node.choose(&placement, partition).unwrap_or(epoch);
+            }
+            assert_eq!(epoch.detour >> CANDIDATES_MAX, HASTY_DETOURS_MAX);
+            allmend_env::sleep(SETTLED).await;
+            assert!(node.choose(&placement, partition).is_some());
+        });
+    }
 }
