@@ -24,6 +24,9 @@ use crate::placement::Partition;
 const ROUND_MIN: Duration = Duration::from_millis(8);
 const ROUND_MAX: Duration = Duration::from_millis(128);
 
+/// With rounds this long the cluster's suspicion comes first, and nodes are so busy that calls and detours only add to it.
+const ROUND_USELESS: Duration = Duration::from_millis(100);
+
 /// After so many rounds without an answer a node is slow.
 const ROUNDS_ALLOWED: u64 = 2;
 
@@ -121,7 +124,7 @@ pub(crate) async fn run(node: Rc<Node>) {
         node.waits.ring_if(|| !questions.is_empty());
         drop(questions);
         // Only then does every member understand a call and a detour.
-        if node.cluster.has_feature(Feature::Racks) {
+        if node.cluster.has_feature(Feature::Racks) && roll_call.length() < ROUND_USELESS {
             give_verdicts(&node);
             overdue.iter().for_each(|(partition, _)| node.with(|state| state.avoid_slow_keepers(*partition)));
             whom_to_call(&node, &overdue).into_iter().for_each(|peer| call(&node, peer));
@@ -174,7 +177,7 @@ fn call(node: &Rc<Node>, peer: NodeId) {
         let (roll_call, answer) = (&caller.roll_call, caller.call(peer, Call::Present).await);
         let Some(call) = roll_call.open.borrow_mut().remove(&peer) else { return };
         caller.with(|state| state.post.detours.set_slow(peer, false));
-        // One that was away for longer than the longest rounds would have waited says nothing of how busy nodes are.
+        // One that was away for longer than the longest rounds would have waited says little of how busy nodes are.
         if answer.is_some() && since.elapsed() < 3 * ROUND_MAX {
             roll_call.last_answered.set(roll_call.last_answered.get().max(round));
             if call.is_slow {
@@ -183,6 +186,8 @@ fn call(node: &Rc<Node>, peer: NodeId) {
             } else if roll_call.round.get() > round {
                 roll_call.stretch_by(1);
             }
+        } else if answer.is_some() {
+            roll_call.stretch_by(1);
         }
     });
 }
