@@ -19,7 +19,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [gateways](decisions/gateways.md): NFS-Ganesha and Samba on a node that can die, listings while jobs publish, 32-bit programs and `updatedb`.
 - [after-a-fault](decisions/after-a-fault.md): where the waits go, a successor's first seconds, and why jobs are still barred.
 - [early-fences](decisions/early-fences.md): a node that will rejoin states a short patience and lease, and more when it is late.
-- [crowds](decisions/crowds.md): a thousand nodes: unrest, witnesses, a clerk, one reset for all, and 2,048 slots.
+- [crowds](decisions/crowds.md): a thousand nodes: unrest, witnesses, a clerk, one reset for all, 2,048 slots, and the drills on real processes.
+- [many-machines](decisions/many-machines.md): the question that one machine cannot answer, and how it is to be put.
 - [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.
 - [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [choosing-paths](decisions/choosing-paths.md): two paths in use, and spares that stay logged in.
@@ -119,6 +120,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [detours](decisions/detours.md): passing over a slow keeper without a view, and keepers from different racks.
 - [passing-a-silent-holder](decisions/passing-a-silent-holder.md): a walk reads a silent node's directory from its journal.
 - [broadcasts](decisions/broadcasts.md): `statfs`, moves and freed files without asking every node, and why a file's `chown` still tells all.
+- [quota-books](decisions/quota-books.md): a raise of an allowance and a `df` in a tree, without asking every node.
 - [successors-locks](decisions/successors-locks.md): trustees through an upgrade, and orphans that are spared after a fence.
 - [scale](decisions/scale.md): what grew with machines, nodes, files and age.
 - [idle-cost](decisions/idle-cost.md): what an idle node wakes for, and why its disk commands stay.

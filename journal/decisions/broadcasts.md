@@ -38,6 +38,9 @@ The news is for a program that holds the file by `O_PATH`, of which its node hea
 | Keep a weak pin for as long as the kernel has the inode. | Exact. But it adds a lazy release to every recalled file, and the tables would grow with the kernels' caches. That burdens every call for a rare one. |
 | Pin one key for each run of 64 files. | About a tenth more lock traffic in `farm`, for the same rare call. |
 | Pin one of a few hundred keys at the first loss of a lock. | Cheap, and it looks good in a small test. On a working farm every node soon has them all. |
+| Tell those who are present in the file's directory. | A descriptor keeps its directory in the kernel, so this costs no common call anything. But the file may have been moved or linked since, and nothing says from where. |
+
+The last is the one to build. It needs the directory of a file's birth in its inode, under a feature. A node that meets the file anywhere else, or by a handle, then registers in that directory, and looks at the owner again once it has.
 
 ## Idle connections
 
