@@ -207,6 +207,7 @@ fn a_burst_that_is_sent_again_and_again_does_not_keep_heartbeats_from_the_disk()
 fn a_first_login_is_tried_again_for_as_long_as_its_caller_has_patience() {
     simulate(4, async || {
         let server = new_disk(Faults::default());
+        sleep(Duration::from_millis(1)).await;
         server.host().pause();
         let [brief, patient] = [10, 60].map(|seconds| {
             let (url, login_patience) = (server.url(), Duration::from_secs(seconds.into()));
