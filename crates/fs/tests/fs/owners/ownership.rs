@@ -57,7 +57,8 @@ fn a_node_that_publishes_from_its_own_directory_into_two_leaves_each_its_owner()
             let own = mkdir(fs, fs.root(), "own").await;
             for dir in [one, other, one, other] {
                 put(fs, own, "part", b"new").await.unwrap();
-                // At first its owner has that file, so the rename is forwarded.
+                // The first lookup finds the owner. The second hears that it has the file, so the rename is forwarded.
+                find(fs, dir, "absent").await;
                 find(fs, dir, "latest").await;
                 fs.rename(own, b"part", dir, b"latest", allmend_fs::Rename::Replace).await.unwrap();
             }
