@@ -169,6 +169,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An O_PATH descriptor does not keep a file that another node removes](bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bugs/a-rename-between-two-links-can-be-refused.md)
+- [A fenced node answered `statfs`](bugs/a-fenced-node-answered-statfs.md)
 - [A dead mount calls file handles stale](bugs/a-dead-mount-calls-handles-stale.md)
 - [A node's new process forgot for whom it was sparing deleted files](bugs/a-new-process-forgot-whom-it-spared-for.md)
 - [A program that another node has renamed keeps its old path in `/proc`](bugs/a-renamed-program-keeps-its-old-path.md)

@@ -4,11 +4,14 @@ use std::fs::{self, File, Permissions};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, PermissionsExt};
 use std::sync::Arc;
+use std::time::Duration;
+
+use allmend_disk::control::Control;
 
 use super::recoverer::SHORT_PAUSE;
 use super::rig::{Life, Rig, Trap, setup};
 use super::worker::{Anchor, Call, close, put};
-use crate::common::{contents, wait_until};
+use crate::common::{Farm, contents, wait_until};
 
 /// The last moments before a write of each kind, and the moment at which a lease is about to be renewed.
 const STEPS: [&str; 4] = [
@@ -125,6 +128,22 @@ fn a_node_that_wakes_fenced_writes_nothing_and_serves_nothing_stale() {
 #[test]
 fn a_node_that_wakes_fenced_cannot_pass_for_its_successor_of_the_same_name() {
     pause_until_fenced(true);
+}
+
+#[test]
+fn a_node_that_wakes_fenced_and_without_its_disk_answers_no_statfs() {
+    let farm = Farm::new(2);
+    let root = File::open(farm.path(1, "")).unwrap();
+    rustix::fs::fstatfs(&root).unwrap();
+    farm.node(1).pause();
+    wait_until("its recovery", || farm.node(0).log().contains("is recovered"));
+    Control::new(farm.dir().join("disk")).stall(Duration::from_secs(2)).unwrap();
+    farm.node(1).resume();
+    assert!(rustix::fs::fstatfs(&root).is_err(), "a fenced node passed for a live one");
+    assert!(!farm.node(1).wait().success());
+    drop(root);
+    farm.mount(1);
+    farm.finish();
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::Fault;
-use allmend_env::{random, sleep, timeout};
+use allmend_env::{known_bug, random, sleep, timeout};
 use allmend_format::Protocols;
 use allmend_fs::{Bequest, Claim, Config, Error, FileId, Handle, Locker, Mode, TRUST_TIME};
 use futures::future::join_all;
@@ -139,18 +139,18 @@ fn they_outlive_an_upgrade_of_the_node_that_spares_them() {
     });
 }
 
-/// A known issue: journal/bugs/a-new-process-forgot-whom-it-spared-for.md.
 #[test]
-#[should_panic(expected = "Stale")]
 fn they_outlive_a_restart_of_the_node_that_spares_them() {
-    on_volume(256 * MIB, async |rig| {
-        let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;
-        rig.unmount(&other).await;
-        let again = rig.mount_with(rejoining(false)).await;
-        sleep(20 * SECOND).await;
-        for file in files {
-            open(&again, file).await.unwrap();
-        }
+    known_bug("a-new-process-forgot-whom-it-spared-for", "Stale", || {
+        on_volume(256 * MIB, async |rig| {
+            let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;
+            rig.unmount(&other).await;
+            let again = rig.mount_with(rejoining(false)).await;
+            sleep(20 * SECOND).await;
+            for file in files {
+                open(&again, file).await.unwrap();
+            }
+        });
     });
 }
 
