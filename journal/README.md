@@ -45,6 +45,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [permission-checks](decisions/permission-checks.md): half of a holder's work was the kernel checking permissions.
 - [trails](decisions/trails.md): the locks of a deep path are fetched side by side.
 - [late-requests](decisions/late-requests.md): keeping a holder from serving a node that has been recovered.
+- [fresh-files](decisions/fresh-files.md): the second miss fetches a directory, measured with real programs; a job's start; `READDIRPLUS`.
 - [prefetching](decisions/prefetching.md): locks, inodes and small files come in bulk ahead of a walk, and the node polls for its next call.
 - [name-locks](decisions/name-locks.md): a second lock for each directory; built, measured, and removed.
 - [moving-directories](decisions/moving-directories.md): a move locks its own ancestors, and not the whole tree.

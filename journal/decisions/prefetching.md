@@ -1,5 +1,7 @@
 # Prefetching for a walk
 
+The rules for when to prefetch have since been [replaced](fresh-files.md).
+
 **Problem.** Every job starts by reading what other nodes made, and each such file costs a lock of its own: four hops, and often a disk read. `rm` waits
 twice, for a shared lock and then for an exclusive one.
 

@@ -59,7 +59,7 @@ The kernel used to make a copy by `splice`: fills of the source's pages, and the
 between the two disk commands. The figures above are for both that and the early writes.
 
 The hard part is the reply. `__fuse_copy_file_range` then discards the target's pages, dirty or not, and all of them if it is told of no bytes at offset zero.
-Linux 5.14 does not raise the size. So the node declines whenever the target could be mapped for writing, never answers zero, and raises the size itself.
+Linux 5.14 does not raise the size. So the node declines whenever the target could be mapped for writing, never answers zero, and raises the size itself ([now only on old kernels](fresh-files.md#what-each-further-change-gains)).
 A writable descriptor that is opened during the copy makes the node decline at the end, and the kernel copies again. One that is opened later waits for the copier as for a punch.
 
 Treating the range as a punched hole would have been wrong: fills of it would wait for a thread that may be asleep on their very page. The kernel's model does
