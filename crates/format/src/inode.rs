@@ -65,8 +65,10 @@ pub struct Inode {
     pub inner_quota: Label,
     /// In the root, the trash file. In any other directory, the time that it gets back if it is restored.
     pub(crate) for_trash: [u8; 16],
+    /// When a directory was last moved to another, or given permissions that may let more users in. The trash goes by it.
+    pub opened: Time,
     /// Room for later [`Features`](crate::Features). It is zeros in a new inode, and otherwise left as found.
-    spare: [u8; 36],
+    spare: [u8; 24],
     /// How many records of the [trash](crate::trash) refer to it.
     pub records: U32,
     /// For a directory, the tree whose trash last got one of its names.

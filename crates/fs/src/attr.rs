@@ -160,6 +160,9 @@ impl Fs {
             } else {
                 let mut edit = Edit::new(self, &locked, space);
                 edit.set_attributes(change).await?;
+                if file.is_directory() {
+                    Box::pin(edit.note_opening(&old)).await?;
+                }
                 self.commit([edit]).await?;
                 self.settle_permissions(&locked, &old).await?;
             }

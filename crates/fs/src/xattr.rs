@@ -197,6 +197,9 @@ impl Fs {
             locked.lacks_capabilities.set(false);
             locked.acl.take();
             change(&mut edit, &old).await?;
+            if file.is_directory() {
+                Box::pin(edit.note_opening(&old)).await?;
+            }
             Box::pin(self.have_writers_register(&locked, edit.fields().mode.get())).await?;
             edit.fields().changed = now();
             self.commit([edit]).await?;

@@ -102,6 +102,9 @@ fn advice(obstacle: Obstacle) -> &'static str {
         Obstacle::OtherQuota => {
             "it has another name in a tree with another quota; restore it there with --to"
         }
+        Obstacle::Usurped => {
+            "another user's directory has taken the place of a private one; move that away, or give another path with --to"
+        }
         Obstacle::NoDirectory => {
             "its directory is missing, or a file has that name; make it, or give another path with --to"
         }

@@ -125,9 +125,9 @@ impl Edit<'_> {
             .into_iter()
             .for_each(|flag| fields.set(flag, false));
         if is_directory {
-            fields.parent = dir;
             fields.set(Flag::Restored, true);
             fields.refill_as_of(old.time_before_emptying().unwrap_or(old.modified));
+            self.move_into(dir, time);
         }
         self.add_links(1 + i32::from(is_directory), time)
     }

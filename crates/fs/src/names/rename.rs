@@ -301,7 +301,7 @@ impl Fs {
             let mut edit = edit(target.file);
             edit.fields().changed = time;
             if target.is_directory() {
-                edit.fields().parent = parent;
+                edit.move_into(parent, time);
             } else if labels[0] != labels[1] {
                 edit.fields().quota = labels[usize::from(parent == to_dir)].into();
             }

@@ -76,6 +76,8 @@ pub enum Obstacle {
     OtherQuota,
     /// The directory for it does not exist.
     NoDirectory,
+    /// Its directory was private, and another user has made one in its place.
+    Usurped,
 }
 
 /// A removed name, and its file.

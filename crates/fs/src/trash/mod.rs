@@ -21,6 +21,7 @@ mod expiry;
 mod filing;
 mod job;
 mod note;
+mod openings;
 mod restore;
 mod search;
 

@@ -1,7 +1,8 @@
 //! Choosing what a restore puts back, and who may have that done. Nothing is ever replaced.
 //!
 //! The caller must have been able to read a file, and must be able to add names to the directory that gets it. A directory that
-//! has just come back is refilled whatever its mode, since that only makes it what it was.
+//! has just come back is refilled whatever its mode, but only to undo its own removal. Or whoever may `rmdir` an empty
+//! directory could bring back all that its owner had taken out of it.
 
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
@@ -20,13 +21,17 @@ use crate::{EXECUTE, Error, READ, Result, WRITE};
 #[derive(Clone, Copy)]
 pub(super) struct Destination {
     dir: FileId,
-    /// Whether this job has restored it.
-    is_new: bool,
+    /// Who had removed it, if this job has restored it.
+    remover: Option<u32>,
 }
 
 impl Destination {
     fn existing(dir: FileId) -> Self {
-        Self { dir, is_new: false }
+        Self { dir, remover: None }
+    }
+
+    fn restored(record: &Record) -> Self {
+        Self { dir: record.removal.file, remover: Some(record.removal.remover) }
     }
 }
 
@@ -73,7 +78,7 @@ impl Step<'_> {
             let obstacle = match (self.occupant(at, parent).await?, record) {
                 (None, Some(record)) => match self.put_back(record, at, parent, EXECUTE).await? {
                     Outcome::Restored => {
-                        at = Destination { dir: record.removal.file, is_new: true };
+                        at = Destination::restored(record);
                         continue;
                     }
                     Outcome::Left(obstacle) if obstacle != Obstacle::Exists => obstacle,
@@ -85,6 +90,10 @@ impl Step<'_> {
                 events.push(TrashEvent::Left(Vec::new(), obstacle));
                 return Ok(None);
             };
+            if self.is_usurped(record.map(|record| record.removal.file), dir).await? {
+                events.push(TrashEvent::Left(Vec::new(), Obstacle::Usurped));
+                return Ok(None);
+            }
             at = Destination::existing(dir);
         }
         name.place = Some((at, last.clone()));
@@ -108,7 +117,7 @@ impl Step<'_> {
                     return Ok(Visit {
                         events: vec![TrashEvent::Restored(path.clone(), kind)],
                         sources: Vec::from_iter(file.is_directory().then_some(file)),
-                        destination: Some(Destination { dir: file, is_new: true }),
+                        destination: Some(Destination::restored(record)),
                     });
                 }
                 Outcome::Left(Obstacle::Exists) | Outcome::Gone => {
@@ -120,9 +129,12 @@ impl Step<'_> {
         Ok(match (occupant, latest) {
             (Some(dir), _) if dir.is_directory() && may_merge => {
                 let removed = latest.map(|(record, _)| record.removal.file);
-                let visit = self.merge(dir, removed.filter(|file| file.is_directory())).await?;
-                let is_in_the_way = removed.is_some_and(|file| !file.is_directory());
-                if is_in_the_way { Visit { events: left(Obstacle::Exists).events, ..visit } } else { visit }
+                let obstacle = match removed {
+                    Some(file) if !file.is_directory() => Obstacle::Exists,
+                    _ if self.is_usurped(removed, dir).await? => Obstacle::Usurped,
+                    _ => return self.merge(dir, removed).await,
+                };
+                Visit { events: left(obstacle).events, ..self.merge(dir, None).await? }
             }
             (_, Some((_, false))) => left(Obstacle::Unreadable),
             (Some(file), Some((record, _))) if file != record.removal.file => left(Obstacle::Exists),
@@ -138,6 +150,15 @@ impl Step<'_> {
             sources.extend(removed);
         }
         Ok(Visit { events: Vec::new(), sources, destination: Some(Destination::existing(dir)) })
+    }
+
+    /// Whether `dir` is a third user's, in the place of a `removed` directory that may have kept him out.
+    async fn is_usurped(self, removed: Option<FileId>, dir: FileId) -> Result<bool> {
+        let Some(removed) = removed else { return Ok(false) };
+        let both = self.fs.last_permissions(removed).await?.zip(self.fs.last_permissions(dir).await?);
+        Ok(both.is_some_and(|(old, new)| {
+            ![0, old.uid, self.caller.uid()].contains(&new.uid) && new.admits_more_than(&old)
+        }))
     }
 
     /// The first of `records` that is still of use, and whether the caller could have read its file.
@@ -173,8 +194,13 @@ impl Step<'_> {
             if at.dir != record.removal.dir && file.id.is_directory() {
                 permissions.check(caller, WRITE).or(Err(Error::Denied))?;
             }
-            if is_move || !at.is_new {
-                dir.permissions(fs).await?.check_change(caller).or(Err(Error::Denied))?;
+            let around = dir.permissions(fs).await?;
+            let refills = at.remover.is_some_and(|remover| {
+                [remover, caller.uid()].contains(&record.removal.remover)
+                    || around.check_owner(caller).is_ok()
+            });
+            if is_move || !refills {
+                around.check_change(caller).or(Err(Error::Denied))?;
             }
             // Such a file may have been removed in order to take its privileges away.
             let is_privileged = match file.kind() {

@@ -139,7 +139,7 @@ impl Search<'_> {
             Ok(())
         };
         self.read_bins(sort).await?;
-        Ok(versions)
+        Ok(Versions { live, removed: self.without_secrets(versions.removed).await? })
     }
 
     /// By name, what has been found in those of `dirs` that the caller could have listed. Each is told once.
@@ -151,7 +151,7 @@ impl Search<'_> {
             if records.is_empty() && live.is_empty() || !self.may(dir, READ | EXECUTE).await? {
                 continue;
             }
-            for record in records {
+            for record in self.without_secrets(records).await? {
                 entries.entry(record.removal.name.clone()).or_default().removed.push(record);
             }
             if !live.is_empty() {
@@ -320,6 +320,14 @@ impl Fs {
         }
     }
 
+    /// The same for its attributes.
+    pub(super) async fn last_attributes(&self, dir: FileId) -> Result<Option<Inode>> {
+        match unless_gone(self.fields(dir).await)? {
+            None => Ok(self.peek(dir, Mode::Shared).await?.map(|(fields, _)| fields)),
+            found => Ok(found),
+        }
+    }
+
     /// Whether `dir`, which was found removed, is in the trash or has come back from it.
     pub(crate) async fn may_come_back(&self, dir: FileId) -> Result<bool> {
         Ok(self.superblock.features.may_have_trash() && self.whereabouts(dir).await? != Whereabouts::Gone)
@@ -334,11 +342,7 @@ impl Fs {
         if !self.could_be_directory(dir) {
             return Ok(Whereabouts::Gone);
         }
-        let fields = match unless_gone(self.fields(dir).await)? {
-            None => self.peek(dir, Mode::Shared).await?.map(|(fields, _)| fields),
-            found => found,
-        };
-        Ok(match fields {
+        Ok(match self.last_attributes(dir).await? {
             Some(fields) if fields.links != 0 => Whereabouts::In(fields.parent),
             Some(fields) if fields.is_kept() => Whereabouts::Unsettled,
             _ => Whereabouts::Gone,
