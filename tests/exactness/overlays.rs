@@ -47,3 +47,27 @@ fn an_overlay_behaves_as_on_a_local_upper_layer_and_another_node_can_take_it_up(
     ));
     farm.finish();
 }
+
+#[test]
+fn a_walk_that_meets_a_change_of_its_name_in_an_overlay_succeeds_and_leaves_nothing_stale() {
+    let (farm, local) = (Farm::new(1), tempfile::tempdir_in("/dev/shm").unwrap());
+    let (node, merged) = (farm.node(0), local.path().display());
+    farm.shell(&format!(
+        "mkdir 0/{{upper,work}}; mount -t overlay none -o lowerdir={merged},upperdir=0/upper,workdir=0/work {merged}
+        cd {merged}; echo new >draft; echo old >frame"
+    ));
+    let [draft, frame, kept] = ["draft", "frame", "kept"].map(|name| local.path().join(name));
+    node.set_failpoints("fuse.rename.made hold");
+    let seen = std::thread::scope(|scope| {
+        scope.spawn(|| fs::rename(&draft, &frame).unwrap());
+        node.wait_for_failpoint("fuse.rename.made");
+        let seen = [&draft, &frame].map(|path| rustix::fs::stat(path).map(drop));
+        node.set_failpoints("");
+        seen
+    });
+    assert_eq!(seen, [Ok(()); 2]);
+    fs::rename(&frame, &kept).unwrap();
+    assert_eq!(fs::read(&kept).unwrap(), b"new\n");
+    farm.shell(&format!("rm {merged}/kept; umount {merged}"));
+    farm.finish();
+}

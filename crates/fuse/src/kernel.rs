@@ -226,6 +226,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Whether the lookup that `thread` waits for only checks a dentry that an overlay keeps.
+    fn is_revalidating_overlay(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them. Only if it
     /// `may_repeat` can the answer be [`Buffer::Repeatable`].
     fn buffer_of(

@@ -18,6 +18,7 @@ use rustix::io::Errno;
 
 use super::caller::Sender;
 use super::names::in_directory;
+use super::overlays::InHand;
 use super::sightings::Sighting;
 use super::vacancies::Outcome;
 use super::{Adapter, Answer};
@@ -61,6 +62,14 @@ struct Choice {
     missed: Vec<Place>,
     /// Whether it has left this name already, for a place that is not known.
     has_left: bool,
+}
+
+/// What a lookup is to answer with.
+#[allow(clippy::large_enum_variant, reason = "nearly all are large, and none is stored")]
+enum Finding {
+    Present(Found, Choice),
+    /// See [`super::overlays`].
+    Former(Rc<Inode>),
 }
 
 /// Where the inode in a reply comes from.
@@ -133,7 +142,19 @@ impl Adapter {
         request: &Request,
     ) -> Result<(Entry, Sighting, FileKind), Errno> {
         let thread = request.header.thread;
-        let (Found { mut entry, handle, doubts }, choice) = self.find_for_good(parent, name, request).await?;
+        let (Found { mut entry, handle, doubts }, choice) =
+            match self.find_for_good(parent, name, request).await? {
+                Finding::Present(found, choice) => (found, choice),
+                Finding::Former(inode) => {
+                    let kind = FileKind::from_mode(inode.attributes.told().mode).ok_or(Errno::IO)?;
+                    self.cache.inodes.borrow().repeat(&inode);
+                    return Ok((
+                        inode.entry(self.cache.tell_nothing(&inode, thread)),
+                        Sighting::Shared(inode.id),
+                        kind,
+                    ));
+                }
+            };
         let (inode, origin) = self.choose_inode(name, &entry, choice, request);
         let has_moved = matches!(origin, Origin::Offered | Origin::Fetched);
         // While the kernel trusts a directory's attributes it walks `..` unasked.
@@ -165,19 +186,30 @@ impl Adapter {
     }
 
     /// Finds `name` again and again, until nothing that the answer needs has had to be waited for since.
-    async fn find_for_good(
-        &self,
-        parent: &Inode,
-        name: &Name,
-        request: &Request,
-    ) -> Result<(Found, Choice), Errno> {
+    async fn find_for_good(&self, parent: &Inode, name: &Name, request: &Request) -> Result<Finding, Errno> {
         let (sender, obstacle) = (self.sender(request), self.retries.obstacle(request, name));
         let mut need = if self.retries.is_retrying(request) { Need::Handle } else { Need::Name };
         let (mut sources, mut compared) = (self.sources_before(name, request), Vec::new());
         let (mut choice, mut finds, mut has_met_guess) = (Choice::default(), 0, false);
+        let (mut is_overlays, mut outwaited) = (None, None);
         loop {
             let heard = self.moves.heard();
-            let found = match self.find(parent, name, &sender, need, obstacle).await {
+            let found = self.find(parent, name, &sender, need, obstacle).await;
+            match (self.in_overlays_hand(name), is_overlays) {
+                (None, _) | (_, Some(false)) => {}
+                (Some(_), None) => {
+                    is_overlays = Some(self.cache.kernel.is_revalidating_overlay(sender.thread()).await);
+                    continue;
+                }
+                (Some(InHand::Unknown(receipt)), _)
+                    if outwaited.as_ref().is_some_and(|it| Rc::ptr_eq(it, &receipt)) => {}
+                (Some(InHand::Unknown(receipt)), _) => {
+                    Box::pin(self.outwait_renamer(outwaited.insert(receipt))).await;
+                    continue;
+                }
+                (Some(InHand::Former(inode)), _) => return Ok(Finding::Former(inode)),
+            }
+            let found = match found {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
                 Err(Errno::NOENT) if self.is_exported() => {
                     let listed = Box::pin(self.as_listed(parent.file.id, &name.1, sender.thread())).await;
@@ -208,7 +240,7 @@ impl Adapter {
                 continue;
             }
             if found.entry.kind != FileKind::Directory {
-                return Ok((found, Choice::default()));
+                return Ok(Finding::Present(found, Choice::default()));
             }
             if Box::pin(self.choose_for_directory(&mut choice, (parent, name), file, request)).await {
                 continue;
@@ -216,7 +248,7 @@ impl Adapter {
             finds += 1;
             match self.moves.since(heard, file) {
                 Some(missed) if missed.is_empty() || finds >= FINDS_MAX => {
-                    return Ok((found, Choice { missed, ..choice }));
+                    return Ok(Finding::Present(found, Choice { missed, ..choice }));
                 }
                 _ => reached("a directory was moved while it was being looked up"),
             }

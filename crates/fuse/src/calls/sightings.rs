@@ -140,7 +140,7 @@ impl Sightings {
 }
 
 /// Keeps a table of threads below [`THREADS_MAX`], by dropping those that were last heard of longest ago.
-pub(super) fn make_room<T, K: Ord + Copy>(threads: &mut FxHashMap<u32, T>, last_heard: impl Fn(&T) -> K) {
+pub(super) fn make_room<I, T, K: Ord + Copy>(threads: &mut FxHashMap<I, T>, last_heard: impl Fn(&T) -> K) {
     if threads.len() >= THREADS_MAX {
         let mut times: Vec<_> = threads.values().map(&last_heard).collect();
         let median = *times.select_nth_unstable(THREADS_MAX / 2).1;

@@ -60,6 +60,12 @@ pub fn is_about_to_create(thread: u32) -> bool {
     bare_registers(thread).flatten().is_some_and(|call| is_creating_in(thread, call))
 }
 
+/// See [`Kernel::is_revalidating_overlay`](allmend_fuse::Kernel::is_revalidating_overlay). Either function may be inlined.
+pub fn is_revalidating_overlay(thread: u32) -> bool {
+    bare_registers(thread).is_some()
+        && (sleeps_in(thread, b"ovl_revalidate_real") || sleeps_in(thread, b"ovl_dentry_revalidate_common"))
+}
+
 /// Only the thread's stack shows how far a `stat` has come. To read that takes `CAP_SYS_ADMIN` on the host, and longer than
 /// all the rest of a call.
 ///

@@ -325,6 +325,12 @@ impl Kernel for Device {
         }
     }
 
+    fn is_revalidating_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        spawn_blocking(move || checks::is_revalidating_overlay(thread))
+            .map(Result::unwrap_or_default)
+            .boxed_local()
+    }
+
     fn buffer_of(
         &self,
         thread: u32,

@@ -1,0 +1,112 @@
+//! Not contradicting an overlay about a name that it is changing itself.
+//!
+//! An overlay keeps one dentry of ours for each of its own, and has that looked up again at each use, with no lock. Any other
+//! answer than its inode makes the call say `ESTALE`, and unhashes our dentry (`ovl_revalidate_real`). If that has just been
+//! renamed, the next rename leaves it behind under a wrong name, and the file is stale for good.
+//!
+//! So a walk that meets a removal or a rename on this node gets the inode that it has in hand, as on a local file system. The
+//! kernel only compares that answer with its dentry, so a wrong one gives nobody a file.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep};
+use rustc_hash::FxHashMap;
+
+use super::Adapter;
+use super::sightings::make_room;
+use crate::cache::inodes::{Inode, Name};
+use crate::cache::receipts::Receipt;
+use crate::kernel::Sight;
+
+const LOOK_EVERY: Duration = Duration::from_millis(1);
+
+/// The names that calls here have taken from inodes which the kernel still has.
+#[derive(Default)]
+pub struct Overlays {
+    /// Nothing is kept until an overlay has shown itself.
+    is_met: Cell<bool>,
+    taken: RefCell<FxHashMap<Name, Taken>>,
+}
+
+struct Taken {
+    inode: Weak<Inode>,
+    since: Instant,
+    /// `None` until the call has its reply.
+    receipt: Option<Rc<Receipt>>,
+}
+
+/// What an overlay may have under a name, other than what is there.
+pub enum InHand {
+    Former(Rc<Inode>),
+    /// The name has another inode, which the overlay may lack until this is in. A second try before then would fail too.
+    Unknown(Rc<Receipt>),
+}
+
+/// A call that takes names away. It must be dropped just before the reply.
+pub struct Taking<'a> {
+    adapter: &'a Adapter,
+    names: Vec<Name>,
+    thread: u32,
+}
+
+impl Overlays {
+    /// An overlay asks for its attributes when it is mounted, and for each directory that it finds.
+    pub fn note_attribute(&self, name: &[u8]) {
+        if name.starts_with(b"trusted.overlay.") || name.starts_with(b"user.overlay.") {
+            self.is_met.set(true);
+        }
+    }
+}
+
+impl Drop for Taking<'_> {
+    fn drop(&mut self) {
+        for name in &self.names {
+            if let Some(taken) = self.adapter.overlays.taken.borrow_mut().get_mut(name) {
+                taken.receipt = Some(self.adapter.cache.receipts.expect(self.thread));
+            }
+        }
+    }
+}
+
+impl Adapter {
+    pub(super) fn taking(&self, names: &[&Name], thread: u32) -> Taking<'_> {
+        let mut taking = Taking { adapter: self, names: Vec::new(), thread };
+        for &name in names.iter().filter(|_| self.overlays.is_met.get()) {
+            let Some(inode) = self.known_as(name) else { continue };
+            let mut taken = self.overlays.taken.borrow_mut();
+            make_room(&mut taken, |it| it.since);
+            taken.insert(name.clone(), Taken { inode: Rc::downgrade(&inode), since: now(), receipt: None });
+            taking.names.push(name.clone());
+        }
+        taking
+    }
+
+    /// A thread that is blocked again has done with its reply. It may be waiting for a directory that the walk has locked.
+    pub(super) async fn outwait_renamer(&self, receipt: &Receipt) {
+        let kernel = &*self.cache.kernel;
+        let is_blocked = async {
+            while !matches!(kernel.look_at(receipt.thread()).await, Sight::Blocked) {
+                sleep(LOOK_EVERY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = receipt.wait(kernel) => {}
+            () = is_blocked => {}
+        }
+    }
+
+    pub(super) fn in_overlays_hand(&self, name: &Name) -> Option<InHand> {
+        let taken = self.overlays.taken.borrow();
+        let Taken { inode, receipt, .. } = taken.get(name)?;
+        let inode = inode.upgrade().filter(|inode| !inode.is_forgotten())?;
+        match receipt {
+            Some(receipt) if self.cache.inodes.borrow().called(name).is_some() => {
+                (!receipt.is_in()).then(|| InHand::Unknown(receipt.clone()))
+            }
+            _ => Some(InHand::Former(inode)),
+        }
+    }
+}
