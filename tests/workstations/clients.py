@@ -12,7 +12,13 @@ class Url(ctypes.Structure):
 
 
 class Dirent(ctypes.Structure):
-    _fields_ = [("next", c_void_p), ("name", c_char_p), ("inode", c_uint64), ("kind_and_mode", c_uint64), ("size", c_uint64)]
+    _fields_ = [
+        ("next", c_void_p),
+        ("name", c_char_p),
+        ("inode", c_uint64),
+        ("kind_and_mode", c_uint64),
+        ("size", c_uint64),
+    ]
 
 
 class Client:
@@ -63,7 +69,9 @@ class Nfs(Client):
         # Its NFS 4 has room for no more in one request.
         for start in range(0, len(data), 2048):
             piece = data[start : start + 2048]
-            assert self.call("pwrite", file, c_uint64(offset + start), c_uint64(len(piece)), piece) == len(piece)
+            assert self.call("pwrite", file, c_uint64(offset + start), c_uint64(len(piece)), piece) == len(
+                piece
+            )
 
     def load(self, path):
         file = self.open(path)
@@ -127,7 +135,9 @@ class Smb(Client):
 
     def open(self, path, writes=False, disposition=1):
         rights = 0xC0000000 if writes else 0x80000000
-        return self.share.create(path, CreateFlags=6, DesiredAccess=rights, ShareAccess=7, CreateDisposition=disposition)
+        return self.share.create(
+            path, CreateFlags=6, DesiredAccess=rights, ShareAccess=7, CreateDisposition=disposition
+        )
 
     def create(self, path):
         return self.open(path, writes=True, disposition=5)
@@ -176,14 +186,18 @@ class SmbLock:
         self.number = self.tree = self.session = 0
         self.call(self.NEGOTIATE, struct.pack("<HH32xH", 36, 1, 0x202))
         for login in [struct.pack("<II16x", 1, 0x201), struct.pack("<I48xI", 3, 0xA01)]:
-            self.call(self.SESSION_SETUP, struct.pack("<H10xHH8x", 25, 88, 8 + len(login)) + b"NTLMSSP\0" + login)
+            self.call(
+                self.SESSION_SETUP, struct.pack("<H10xHH8x", 25, 88, 8 + len(login)) + b"NTLMSSP\0" + login
+            )
         share, path = (text.replace("/", "\\").encode("utf-16le") for text in ["//127.0.0.1/farm", path])
         self.call(self.TREE_CONNECT, struct.pack("<H2xHH", 9, 72, len(share)) + share)
         how = struct.pack("<H22xI4xII4xHH8x", 57, 0xC0000000, 7, 1, 120, len(path))
         self.file = self.call(self.CREATE, how + path)[64:80]
 
     def call(self, command, body):
-        header = struct.pack("<4sH6xHH8xQ4xIQ16x", b"\xfeSMB", 64, command, 1, self.number, self.tree, self.session)
+        header = struct.pack(
+            "<4sH6xHH8xQ4xIQ16x", b"\xfeSMB", 64, command, 1, self.number, self.tree, self.session
+        )
         self.number += 1
         self.line.write(struct.pack(">I", len(header + body)) + header + body)
         self.line.flush()

@@ -59,7 +59,7 @@ def sees_changes():
         (shot / "part").rename(shot / "published")
         assert client.load(f"{top}/published") == pixels
 
-        assert fails(lambda: client.open(f"{top}/v{version}/asset"))
+        assert fails(lambda version=version: client.open(f"{top}/v{version}/asset"))
         (shot / "staging").mkdir()
         (shot / "staging/asset").write_bytes(pixels)
         assert client.sizes(f"{top}/staging") == {"asset": len(pixels)}
@@ -73,7 +73,9 @@ def sees_changes():
         (shot / f"v{version}").rmdir()
     if not is_nfs:
         status = subprocess.check_output(["smbstatus", "-s", server, "--locks", "--fast"], text=True)
-        assert next(line for line in status.splitlines() if f"{top}/frame" in line).split()[5] == "NONE", status
+        assert next(line for line in status.splitlines() if f"{top}/frame" in line).split()[5] == "NONE", (
+            status
+        )
 
 
 def works_on_a_scene():
@@ -192,7 +194,11 @@ def keeps_a_handle():
         (shot / f"{number + 1}/frame").write_bytes(b"pixels %d" % number)
         assert client.read(frame) == b"pixels %d" % number
         client.write(frame, 0, b"P")
-        assert client.load(f"{top}/{number + 1}/frame") == (shot / f"{number + 1}/frame").read_bytes() == b"Pixels %d" % number
+        assert (
+            client.load(f"{top}/{number + 1}/frame")
+            == (shot / f"{number + 1}/frame").read_bytes()
+            == b"Pixels %d" % number
+        )
 
 
 globals()[scenario]()
