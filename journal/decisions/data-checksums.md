@@ -57,3 +57,33 @@ These were found by thinking each case through, before any test ran.
 **Not foreseen:** a sync of 24 MiB now commits 26 KiB, so on a full thin disk it uses the journal's reserve. A test's set-up had relied on its not doing so.
 
 **Found on the way:** a scrub on a node that had not asked for the disk's size since a growth reported a shrunk disk (seed 193 with `--scrubs`).
+
+## What they cost
+
+One binary with the making of sums switched on and off, in turn, on one mount of two and 32 idle cores. The disk is in memory. Medians and ranges in MiB/s, of three runs or, for eight writers, six.
+
+| Frames of 32 MiB | Without sums | With | |
+|---|--:|--:|--:|
+| Writes of 1 MiB | 1,152 (1,120 to 1,391) | 1,124 (1,089 to 1,269) | −2% |
+| 8 threads, on a fresh mount | 1,856 (1,661 to 2,075) | 1,806 (1,616 to 1,958) | −3% |
+| 8 threads, again | 2,029 (1,680 to 2,105) | 2,029 (1,807 to 2,058) | 0 |
+| Cold reads of 4 KiB | 102 (100 to 103) | 99 (98 to 108) | −3% |
+| 64 KiB | 548 (476 to 716) | 478 (432 to 487) | **−13%** |
+| 1 MiB | 1,486 (1,475 to 1,827) | 1,374 (1,354 to 1,400) | **−8%** |
+| 8 threads | 4,120 (3,792 to 4,190) | 4,079 (3,786 to 4,084) | −1% |
+
+**The aim was 5%, and a lone cold reader misses it.** We suspect each frame's start, where nothing has been read ahead yet: it now waits for the tree's leaves, and for two more wake-ups. The next thing to try is to
+verify on the thread that has received the bytes, which has them in its cache. Nothing was measured with a slow disk.
+
+Summing on the node's own thread gave 1,074 for one writer and 1,933 for eight, against 1,124 and 2,031 in the same runs. So the threads gain about 5%.
+
+**`farm` is not settled.** On 16 nodes it made 31,000 and 46,200 operations a second with sums, and 46,200 and 49,800 without, while the host took away 84 s of the cores' time.
+By the roofline the sums take under 1.5% even if every asset had the largest size and missed the cache. They add no request, message or disk command for files of that size.
+
+## What was run
+
+| | |
+|---|---|
+| 40,000 seeds of the simulator, half with scrubs, each ending in `fsck --data` | No failure. The aim was 100,000. |
+| `no_crash_makes_a_sum_wrong`, 2,000 seeds: 12,000 kills amid changes to a file of several MiB | No false `EIO` |
+| The planted `overwrite-before-lift` | Caught at seed 51 |
