@@ -36,8 +36,50 @@ One healthy node was fenced, [while it mounted](early-fences.md#what-went-wrong-
 The simulator had shown none. There all die at one instant; here the killing takes a while, so the last to die have begun fences of the first. By reading, the loop was still there: the waits for a fencer and for another's reset ran on real time, and during a reset nobody beats,
 so each reset made live fencers look dead. Those waits are now on the watch clock.
 
-**That fix is not shown on real processes.** In the second run, on a host that took more of the cores' time, only 768 mounted. The other 256 gave up because the disk, on two cores, did not answer their first login in time; nobody was fenced.
-A mount should try that login again. The times of the first run's earlier phases were not kept.
+In the second run only 768 mounted. The other 256 gave up because the disk, on two cores, did not answer their first login in time. A mount now tries that again for a minute.
+
+### The drills
+
+    allmend measure --drill --nodes 1024 --rejoin --rack-size 64 --journal-size 16M
+
+On 32 cores, of which the idle nodes and their disk take 8. Each figure is one run. The second set has all the changes below, but its host withheld 23%, 7% and 3% of the cores' time in its three runs; the first set's withheld none.
+So the two cannot be compared, and no change has a figure of its own at this size.
+
+| | Aim | First set | Second set |
+|---|--:|---|---|
+| all have joined, s | | 12.8, 3.4, 3.5 | |
+| all have mounted, s | 30 | 37.6, 30.0, 29.8 | 54.4, 30.4, 24.2 |
+| each has written after a blackout, s | 30 | all mounted, but the run was cut off after about 40 | 38.3, 35.1 |
+| 64 killed: their files, s | 1 | 1.00 | 4.94, 2.28 |
+| untouched files, s | 0.15 | 0.61 | 5.17, 2.01 |
+| 64 paused: their files, s | 1 | 0.65 | 1.01, 0.69 |
+| untouched files, s | 0.15 | 0.35 | 0.26, 0.07 |
+| healthy nodes fenced | 0 | 0, 0, 0 | **2**, 0, 0 |
+
+The two fences came during the start of the most starved run, which ended there. Its logs were not kept.
+
+**The cluster is no longer what a start waits for.** After a blackout all 1,024 journals were replayed within 7.4 s. The rest lies between the join and the mount, where nodes finish one at a time, 27 ms apart, while two thirds of the cores are idle.
+A wrong guess: that they queue for the same loop device, since each tried the lowest that was free. They now spread out after a lost race, and the pace is the same.
+
+**A kill costs more than a pause.** Half of the accusations took 0.5 s to get into the view. The guess was that the clerk, which has a connection to everybody, spent its share of a core on telling them of each view. It now tells only the petitioners.
+That showed no gain. What else differs is that 64 successors start at that very moment on the survivors' cores; clearing their huge pages alone is a seventh of a start.
+
+Made cheaper by reading, for each node: a tick looks only at links that are not at rest; the keepers are not worked out again for a view that changes none; two views are compared in one pass; joins and leaves are written in batches.
+
+### A fourth loop
+
+At 8 operations a second for each of 1,024 cold nodes, `farm` collapsed: 4,500 a second of 8,192, a p99 of 17 s, and 27.8 messages for an operation against 4.9 at 64 nodes.
+128 nodes on four shared cores did the same, and their counters showed why. The top directories were made in a row, so they share one partition, which every node wants at once. Its keepers are busy, and so seem slow.
+Any node may then [move the partition](detours.md) once in each view, upon which all ask the next keeper, who is busy too. Meanwhile each waiting call asks every 5 or 100 ms who has the lock.
+
+| 128 nodes offered more than they can do; one run each, on a busy machine | Messages for an operation | Detours | Takeovers | Roll calls |
+|---|--:|--:|--:|--:|
+| before | 27 | 2,800 | 800 | 33,000 |
+| a partition stays put after four detours; lasting waits ask ever less often | 194 | 20,500 | 2,500 | 189,000 |
+| and no roll call once its rounds have grown to 100 ms; very late answers lengthen them too | 7.8 | under 20 | 310 | under 20 |
+
+The second row is from a busier moment, so it shows only that those two changes were not enough. The roll call had taken an answer later than 384 ms for no evidence of load, and so never slowed down in the worst overload.
+In the third row 64 nodes took 7.0 messages. The calls still waited for seconds, as they must in an overload.
 
 ## Suspicion
 
@@ -76,7 +118,8 @@ The default stays 256 slots, since every mount reads every control sector. Journ
 
 ## What is left
 
-- The aims for 1,024 real processes are not met, or not measured: the start of all, the blackout, a rack in 1 s, and half the farm leaving under load.
+- Most [aims for 1,024 real processes](#the-drills) are missed. `half` has not been run to its end at that size.
+- The keepers of the top directories serve every cold node, and are sometimes suspected for it. Each such view makes all ask again.
 - Nodes that cannot rejoin still cost a view each to be declared void, so 64 of 1,024 take 4 s. The clerk cannot write those: each must be the very next view after its mark.
 - Heartbeats in the lobby hide each other when a thousand nodes share its 224 sectors. A fencer there counts as alive if anybody beats in its sector.
 - With one cut link in a large cluster, the judge sees only that link, and may evict the sounder end.

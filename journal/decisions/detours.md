@@ -38,7 +38,7 @@ Rounds are counted and not timed, so a node that was itself stalled accuses nobo
 | the same, up to 100 ms | 59, then 0 | 5% |
 | 16 real nodes flat out on 4 cores of a machine with a load of 130, unoptimised | 28 in 32 s | calls and answers: 1.2% of all messages |
 
-**The price:** for some seconds after a false alarm, a real death costs that node up to twice as long. On a machine so busy that rounds reach 128 ms, detours gain nothing.
+**The price:** for some seconds after a false alarm, a real death costs that node up to twice as long. On a machine so busy that rounds reach 128 ms, detours gain nothing. Among hundreds of nodes they [did make a storm](crowds.md#a-fourth-loop), so the calls now stop there.
 
 **A wrong guess.** Four pairs of nodes with 150 ms between them disagree for good on who is slow, and each undid the others' detours: 442 takeovers of 36 partitions in a second. I had let a node overrule again whenever its slow peer answered, and had capped rounds at 64 ms, too short ever to end that alarm.
 Now it overrules once for each partition and incident, and it is about 210, the first choices included.
