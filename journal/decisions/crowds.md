@@ -61,6 +61,21 @@ The two fences came during the start of the most starved run, which ended there.
 **The cluster is no longer what a start waits for.** After a blackout all 1,024 journals were replayed within 7.4 s. The rest lies between the join and the mount, where nodes finish one at a time, 27 ms apart, while two thirds of the cores are idle.
 A wrong guess: that they queue for the same loop device, since each tried the lowest that was free. They now spread out after a lost race, and the pace is the same.
 
+**It is the search for a free loop device.** In a further start (42.3 s, on a quiet host) seven in ten of the threads found asleep were in a `stat` under `/sys`, waiting for its one lock (`kernfs_dop_revalidate`). Each node looks at every device that is in use,
+and each mount changes `/sys` dozens of times. So it concerns only many mounts on one kernel. With `--mount-args=--oldest-kernel`, which needs no loop device, and 3 to 4% of the time withheld:
+
+| | Aim | Two runs |
+|---|--:|---|
+| all have mounted, s | 30 | 8.6, 7.3 |
+| each has written after a blackout, s | 30 | 16.1, 18.1 |
+| 64 killed: their files; untouched files, s | 1; 0.15 | 3.42, 4.03; 1.94, 4.21 |
+| 64 paused, the same | 1; 0.15 | 0.78; 0.27 |
+| `half` | 2 minutes | 512 left within 35 s, and were back before the 45 s of load had ended. The p99 was 30 s, and **61 calls counted as hung** at the end. |
+| `costs`: messages; disk commands | 9.1; 1.8 | 41.8; 15.7, at 834 operations a second of 3,072 |
+| wrong answers | 0 | 0 |
+
+No healthy node was fenced, but that was not checked for `half`, which failed first.
+
 **A kill costs more than a pause.** Half of the accusations took 0.5 s to get into the view. The guess was that the clerk, which has a connection to everybody, spent its share of a core on telling them of each view. It now tells only the petitioners.
 That showed no gain. What else differs is that 64 successors start at that very moment on the survivors' cores; clearing their huge pages alone is a seventh of a start.
 
@@ -80,6 +95,8 @@ Any node may then [move the partition](detours.md) once in each view, upon which
 
 The second row is from a busier moment, so it shows only that those two changes were not enough. The roll call had taken an answer later than 384 ms for no evidence of load, and so never slowed down in the worst overload.
 In the third row 64 nodes took 7.0 messages. The calls still waited for seconds, as they must in an overload.
+
+**At 1,024 it is not cured.** Even at 3 operations a second for each node, two loads that had begun just after a blackout collapsed, with 87 and 305 false alarms. A third did not, but was cut off before its comparison.
 
 ## Suspicion
 
@@ -118,7 +135,7 @@ The default stays 256 slots, since every mount reads every control sector. Journ
 
 ## What is left
 
-- Most [aims for 1,024 real processes](#the-drills) are missed. `half` has not been run to its end at that size.
+- Most [aims for 1,024 real processes](#the-drills) are missed. A cold load collapses there, and whether its hung calls were only late is not known.
 - The keepers of the top directories serve every cold node, and are sometimes suspected for it. Each such view makes all ask again.
 - Nodes that cannot rejoin still cost a view each to be declared void, so 64 of 1,024 take 4 s. The clerk cannot write those: each must be the very next view after its mark.
 - Heartbeats in the lobby hide each other when a thousand nodes share its 224 sectors. A fencer there counts as alive if anybody beats in its sector.
