@@ -123,15 +123,15 @@ fn take_loop_device(path: &Path) -> io::Result<OwnedFd> {
     Err(io::Error::other("every loop device is in use"))
 }
 
-/// Each free number. The lowest comes first, and each further one is drawn from a quarter more. Every look takes the one lock
-/// of `/sys` (`kernfs_dop_revalidate`), so a crowd must neither look at all that are in use, nor go on together.
+/// Each free number, beginning with the lowest. Whoever loses a race has slept through the winner's tens of milliseconds
+/// in the kernel, so a crowd must not go on together. Each further number is drawn from four times as many.
 fn numbers_to_try() -> impl Iterator<Item = u32> {
     let (mut untried, mut choices) = (Vec::from_iter(LOOP_NUMBERS.rev()), 1_usize);
     std::iter::from_fn(move || {
         while !untried.is_empty() {
             let number = untried.remove(untried.len() - 1 - random() as usize % choices.min(untried.len()));
-            choices = LOOP_NUMBERS.len().min(choices + choices / 4 + 1);
             if !Path::new(&format!("/sys/block/loop{number}/loop")).exists() {
+                choices = LOOP_NUMBERS.len().min(choices * 4);
                 return Some(number);
             }
         }
