@@ -140,3 +140,5 @@ The default stays 256 slots, since every mount reads every control sector. Journ
 - Nodes that cannot rejoin still cost a view each to be declared void, so 64 of 1,024 take 4 s. The clerk cannot write those: each must be the very next view after its mark.
 - Heartbeats in the lobby hide each other when a thousand nodes share its 224 sectors. A fencer there counts as alive if anybody beats in its sector.
 - With one cut link in a large cluster, the judge sees only that link, and may evict the sounder end.
+
+The commit "Find a free loop device without looking at every one in use" has a search that should mend the slow start. It has never run, so it was reverted.
