@@ -58,7 +58,12 @@ Such a queue drains slowly, though the same machine makes 58,000 flat out. Why w
 | `4eb8f01` | 6,537 | 76 | 10.0 | 9.2 |
 | MooseFS | 12,652 | 128 | | |
 
-`cold --scale 0.2` is in [performance.md](../../docs/performance.md#figures). Its imports on all nodes at once took 240 ms, and 1,341 on MooseFS. The aim of twice MooseFS is missed in the first `du`, `rsync -a`, untar and `rm -r`.
+| `cold --scale 0.2`, ms | `du` | again | `ls -l` | again | imports | again | `rsync -a` | untar | `rm -r` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Now | 1,398 | 825 | 604 | 491 | 105 | 42 | 1,273 | 1,917 | 587 |
+| MooseFS | 2,102 | 2,195 | 2,124 | 1,398 | 229 | 148 | 2,021 | 2,656 | 501 |
+
+Its imports on all nodes at once took 240 ms, and 1,341 on MooseFS. The aim of twice MooseFS is missed in the first `du`, `rsync -a`, untar and `rm -r`.
 Reads and writes are in [threads-for-bytes](../decisions/threads-for-bytes.md#on-a-volume-of-the-default-size), and the race to a limit in [quotas](../decisions/quotas.md#what-was-seen-in-this-build).
 
 ## `b1045b87` again, on a less busy host
