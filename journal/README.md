@@ -170,7 +170,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A full thin disk that cannot flush stops recovery](bugs/a-full-disk-that-cannot-flush-stops-recovery.md)
 - [A hole whose edge could not be written stopped every change of its file](bugs/a-hole-with-a-bad-edge-stops-its-file.md)
 - [A hung controller held up calls that had nothing to do with it](bugs/a-hung-controller-held-up-bystanders.md)
-- [a-leaving-node-did-not-unregister](bugs/a-leaving-node-did-not-unregister.md): open.
+- [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)

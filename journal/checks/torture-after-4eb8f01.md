@@ -33,3 +33,24 @@ So the judge was left as it is. Each step now carries its file and line, and the
 ## Nine minutes aimed at that, on `4055ec93`: passed
 
 `--nodes 12 --rate 300 --duration 9m --faults partition,pause,double-kill --fine-print --corners --seed 5` made 1,327,717 calls beside 145 node failures. That is a seventeenth of the hour's failures, so it says little.
+
+## The 18 minutes, on `d9784fec`: passed
+
+The hour's command with `--duration 18m --races --controllers 2 --seed 20270105`, on 24 cores. **It got 12,905 calls a second of the 40,000,** of which 5,609 topped up.
+
+| | |
+|---|---|
+| Calls | 16,590,777 in 1,150 s |
+| Node failures | 527 |
+| Longest recovery | 20.3 s |
+| Longest wait, and on files that the dead never touched | 19.5 s; 1.75 s |
+| Oldest unclosed write that a crash took back | 0.39 s |
+
+## Seeds of the simulator, on the same commit
+
+| Arguments of `allmend-sim` | Outcome |
+|---|---|
+| `--trash --quotas --scrubs --from 8000000 --seeds 3000` | None failed. |
+| `--syscalls --from 7000000 --seeds 8000` | **7005836 and 7007078 failed:** a plain `rename` said `ESTALE`. Neither has been traced. |
+
+Two recent changes touch what a rename's lookups tell the node, and are the first suspects: [names presumed absent](../decisions/publishing.md), and [a source's sighting that is ignored](../decisions/flags-and-overlays.md#overlays).

@@ -68,3 +68,5 @@ In a debug build, a tree of 50,000 files whose remover had just been killed was 
 ## What is left
 
 `list` and `restore` read all of a tree's records twice, whatever the path. An index by directory would fix that, for a second item a removal. `df` cannot tell the trash from other use.
+
+The test of 50,000 files that three nodes remove, the last of which is then killed, passed on `d9784fec` in 64 s. Its first two runs failed by a mistake of its own: it took the note of a slow count for part of the table.
