@@ -46,7 +46,9 @@ fn remove_kill_and_restore(frames: u64) {
         }
     });
     farm.shell(ODDITIES);
-    let table = sh(&farm, "trash enable 0/show --min-age 0 2>/dev/null; sync 0 1 2 3").expect_success();
+    let table = sh(&farm, "trash enable 0/show --min-age 0; sync 0 1 2 3").expect_success();
+    let slow_count = "allmend: counting the files; that goes on if this command is interrupted\n";
+    let table = table.replacen(slow_count, "", 1);
     assert_eq!(table, "KEEP  MIN-AGE  DIRECTORY\n7d    0s       /show\n");
     let before = describe(&farm, 3);
 
