@@ -31,14 +31,20 @@ impl Order {
     pub fn explaining(self, path: &[Entry], others: &[Entry], convincing: usize) -> Option<Self> {
         let (first, last) = (path.first().filter(|_| path.len() >= convincing), path.last()?);
         // Each node's files lie together, so a few by different nodes are neighbours for no reason.
-        let is_of_one_node = path.iter().all(|it| it.file.creator() == last.file.creator());
-        let may_apply = |order: &Self| is_of_one_node || matches!(order, Self::Listed | Self::Name);
+        let is_kin = |it: &Entry| it.file.creator() == last.file.creator();
+        let may_apply = |order: &Self| !order.groups_by_node() || path.iter().all(is_kin);
         [self, Self::Listed, Self::Name, Self::Inode, Self::Birth].into_iter().filter(may_apply).find(
             |order| {
                 let precedes = |a: &Entry, b: &Entry| order.compare(a, b).is_lt();
                 let is_passed =
                     |it: &Entry| precedes(it, last) && first.is_none_or(|first| precedes(first, it));
-                path.is_sorted_by(precedes) && !others.iter().any(is_passed)
+                // For the same reason, the end of one node's files says nothing of the next node's.
+                let goes_on = || {
+                    let next =
+                        others.iter().filter(|it| precedes(last, it)).min_by(|a, b| order.compare(a, b));
+                    first.is_some() || !order.groups_by_node() || next.is_none_or(is_kin)
+                };
+                path.is_sorted_by(precedes) && !others.iter().any(is_passed) && goes_on()
             },
         )
     }
@@ -48,6 +54,10 @@ impl Order {
         entries.retain(|entry| after.is_none_or(|after| self.compare(after, entry).is_lt()));
         entries.sort_unstable_by(|a, b| self.compare(a, b));
         entries.into_iter().map(|entry| entry.file).collect()
+    }
+
+    fn groups_by_node(self) -> bool {
+        matches!(self, Self::Inode | Self::Birth)
     }
 
     fn compare(self, a: &Entry, b: &Entry) -> Ordering {
@@ -73,10 +83,11 @@ mod tests {
     }
 
     #[test]
-    fn new_frames_of_different_nodes_are_no_path_to_the_old_ones() {
-        let old = [entry(1, 9, 2), entry(2, 9, 4)];
+    fn new_frames_of_other_nodes_are_no_path_to_the_old_ones() {
+        let old = [entry(1, 9, 6), entry(2, 9, 8)];
         let explains = |path: [Entry; 2]| Order::default().explaining(&path, &old, 3).is_some();
-        assert!(explains([entry(8, 1, 2), entry(5, 1, 4)]));
-        assert!(!explains([entry(8, 1, 2), entry(5, 2, 4)]));
+        assert!(explains([entry(8, 9, 2), entry(5, 9, 4)]));
+        assert!(!explains([entry(8, 1, 2), entry(5, 9, 4)]));
+        assert!(!explains([entry(8, 1, 2), entry(5, 1, 4)]));
     }
 }
