@@ -8,13 +8,24 @@ fn torture(flags: &[&str]) {
     if flags.contains(&"--races") && !has_io_uring() {
         allmend_env::skipped("its races by io_uring, which is forbidden");
     }
+    verdict_of(&[&["--rate", "1500"], flags].concat());
+}
+
+fn verdict_of(flags: &[&str]) -> String {
     let run = Command::new(env!("CARGO_BIN_EXE_allmend"))
-        .args(["torture", "--nodes", "3", "--rate", "1500", "--duration", "1s", "--seed", "1"])
+        .args(["torture", "--nodes", "3", "--duration", "1s", "--seed", "1"])
         .args(flags)
         .output()
         .unwrap();
     let (progress, verdict) = (String::from_utf8_lossy(&run.stderr), String::from_utf8_lossy(&run.stdout));
     assert!(run.status.success(), "{progress}\n{verdict}");
+    verdict.into()
+}
+
+#[test]
+fn a_run_with_rejoining_brings_work_back_from_the_trash_under_a_quota() {
+    let verdict = verdict_of(&["--rejoin", "--quotas", "--trash"]);
+    assert!(verdict.contains("came back from the trash"), "{verdict}");
 }
 
 #[test]

@@ -140,6 +140,20 @@ impl<L: Launcher> Cluster<L> {
         command
     }
 
+    /// `allmend ORDER PATH`, for a path on a mounted volume.
+    pub fn command_on(&self, order: &[&str], path: &Path) -> Command {
+        let mut command = self.launcher.allmend();
+        command.args(order).arg(path);
+        command
+    }
+
+    /// Runs that, and returns what it has printed.
+    pub fn administer(&self, order: &[&str], path: &Path, limit: Duration) -> Result<String> {
+        let (status, output) = self.run(order[0], self.command_on(order, path), limit)?;
+        ensure!(status.success(), "`{}` said: {output}", order.join(" "));
+        Ok(output)
+    }
+
     /// Starts a node on `mount`, without waiting for it. `adjust` may add options, or change how it is run.
     pub fn start_node(
         &self,

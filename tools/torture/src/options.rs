@@ -53,12 +53,12 @@ pub struct Options {
     // `docs/reliability.md`.
     #[arg(long)]
     pub fine_print: bool,
-    /// Add the faults `overrun` and `recount`, which set quotas
+    /// Add the faults `overrun` and `recount`, which set quotas. With --rejoin, put the jobs under a quota
     // Off, since `recount` gives the whole load a quota, and the usual run is of a volume without. Turn it on after a
     // change of allocation or of names. See `journal/decisions/quotas.md`.
     #[arg(long)]
     pub quotas: bool,
-    /// Add the fault `undelete`, which restores a tree from the trash
+    /// Add the fault `undelete`, which restores a tree from the trash. With --rejoin, restore the jobs' work
     // Off, since the usual run is of a volume without a trash. Turn it on after a change of how names are removed or
     // orphans are freed. See `journal/decisions/trash.md`.
     #[arg(long)]

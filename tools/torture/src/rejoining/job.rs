@@ -135,6 +135,12 @@ impl Job {
         files.find(|(path, bytes)| fs::read(path).ok().as_ref() != Some(bytes)).map(|(path, _)| path)
     }
 
+    /// Its own directory, and its frames outside that.
+    pub(super) fn work(&self, root: &Path) -> impl Iterator<Item = PathBuf> {
+        let frames = (0..FRAMES).map(|frame| self.frame(root, frame));
+        frames.filter(|path| !path.starts_with(root.join(&self.name))).chain([root.join(&self.name)])
+    }
+
     pub(super) fn clear_away(&self, root: &Path) {
         for path in (0..FRAMES).map(|frame| self.frame(root, frame)) {
             _ = fs::remove_file(path.with_extension("part"));

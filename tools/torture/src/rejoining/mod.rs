@@ -20,7 +20,7 @@ use std::time::{Duration, Instant};
 
 use allmend_rig::network::{Network, address, disk_path};
 use allmend_rig::{Cluster, MOUNTED, Process, Program, until};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -55,6 +55,8 @@ struct Run<'a> {
     jobs_begun: AtomicUsize,
     absences: Mutex<Vec<Absence>>,
     outcomes: Mutex<Vec<Outcome>>,
+    /// How many jobs' work has come back from the trash.
+    undeleted: Mutex<usize>,
 }
 
 /// Returns the verdict, and where the logs were kept.
@@ -77,7 +79,7 @@ fn record(options: &Options, dir: &Path) -> Result<Verdict> {
     }
     fs::create_dir_all(&logs)?;
     eprintln!("seed {}, {} nodes, in {}", options.seed, options.nodes, dir.display());
-    let (nodes, cuts, jobs_begun, absences, outcomes) = Default::default();
+    let (nodes, cuts, jobs_begun, absences, outcomes, undeleted) = Default::default();
     let (network, cluster, end) =
         (Network::enter()?, Cluster::new(Program { binary, logs }, dir), Instant::now());
     let mut run = Run {
@@ -92,6 +94,7 @@ fn record(options: &Options, dir: &Path) -> Result<Verdict> {
         jobs_begun,
         absences,
         outcomes,
+        undeleted,
     };
     let troubles = match run.start() {
         Ok(()) => run.torture(),
@@ -99,7 +102,8 @@ fn record(options: &Options, dir: &Path) -> Result<Verdict> {
     };
     run.cluster.tear_down();
     let troubles = troubles.iter().map(|error| format!("{error:#}")).collect();
-    Ok(Verdict::of(&run.absences.lock().unwrap(), &run.outcomes.lock().unwrap(), troubles))
+    let undeleted = *run.undeleted.lock().unwrap();
+    Ok(Verdict::of(&run.absences.lock().unwrap(), &run.outcomes.lock().unwrap(), undeleted, troubles))
 }
 
 fn url_at(ip: Ipv4Addr) -> String {
@@ -133,11 +137,22 @@ impl Run<'_> {
             })?);
         }
         (0..nodes).try_for_each(|node| self.await_lives(node, 1))?;
+        if self.options.quotas {
+            self.administer(&["quota", "set", "--bytes", "1000T"], &self.root(0))?;
+        }
+        if self.options.trash {
+            // A long run sees files expire too.
+            self.administer(&["trash", "enable", "--min-age", "0", "--keep", "3m"], &self.root(0))?;
+        }
         fs::create_dir(self.root(0).join("hot"))?;
         let files = ["asset", "clock", "lock", "tickets"].map(|name| self.root(0).join(name));
         files.iter().chain([&self.dir.join("clock")]).try_for_each(|path| put(path, &[0; 8]))?;
         self.end = Instant::now() + self.options.duration;
         Ok(())
+    }
+
+    fn administer(&self, order: &[&str], path: &Path) -> Result<()> {
+        self.cluster.administer(order, path, PATIENCE).map(drop)
     }
 
     /// Returns what has kept it from going on.
@@ -206,6 +221,9 @@ impl Run<'_> {
             if loss.is_none() {
                 job.clear_away(&self.root(0));
             }
+            if self.options.trash && status.success() && loss.is_none() {
+                self.undelete(&job)?;
+            }
             if status.success() {
                 fs::remove_file(process.log_path())?;
             }
@@ -219,6 +237,18 @@ impl Run<'_> {
                 loss,
             });
         }
+        Ok(())
+    }
+
+    /// Brings back the work of a job that has been cleared away, unless another's is being brought back.
+    fn undelete(&self, job: &Job) -> Result<()> {
+        let (Ok(mut undeleted), root) = (self.undeleted.try_lock(), self.root(0)) else { return Ok(()) };
+        job.work(&root).try_for_each(|path| self.administer(&["trash", "restore"], &path))?;
+        if let Some(path) = job.loss(&root) {
+            bail!("{} did not come back from the trash as it was", path.display());
+        }
+        job.clear_away(&root);
+        *undeleted += 1;
         Ok(())
     }
 

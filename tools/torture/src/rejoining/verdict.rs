@@ -52,6 +52,8 @@ pub struct Verdict {
     /// How many nodes were replaced, by cause.
     successors: BTreeMap<Blow, usize>,
     jobs: usize,
+    /// How many jobs' work came back from the trash.
+    undeleted: usize,
     /// For each kind, how many jobs met a fence or a kill, and how many of those failed.
     met: BTreeMap<Kind, (usize, usize)>,
     /// Each promise, with what broke it.
@@ -59,8 +61,13 @@ pub struct Verdict {
 }
 
 impl Verdict {
-    pub(super) fn of(absences: &[Absence], outcomes: &[Outcome], troubles: Vec<String>) -> Self {
-        let mut verdict = Self { jobs: outcomes.len(), ..Self::default() };
+    pub(super) fn of(
+        absences: &[Absence],
+        outcomes: &[Outcome],
+        undeleted: usize,
+        troubles: Vec<String>,
+    ) -> Self {
+        let mut verdict = Self { jobs: outcomes.len(), undeleted, ..Self::default() };
         absences.iter().for_each(|absence| *verdict.successors.entry(absence.blow).or_default() += 1);
         let ([mut lost, mut misled, mut shared, mut needless], mut tickets) =
             (<[Vec<_>; 4]>::default(), BTreeSet::new());
@@ -115,6 +122,9 @@ impl fmt::Display for Verdict {
             broken.iter().take(10).try_for_each(|what| writeln!(out, "          {}", what.trim_end()))?;
         }
         writeln!(out, "\n{} jobs; successors after {:?}", self.jobs, self.successors)?;
+        if self.undeleted > 0 {
+            writeln!(out, "The work of {} came back from the trash", self.undeleted)?;
+        }
         for (kind, (met, failed)) in &self.met {
             writeln!(out, "{kind:?}: {failed} failed of the {met} that met a fence or a kill")?;
         }

@@ -106,22 +106,14 @@ impl Rig {
         Ok(())
     }
 
-    fn command_on(&self, order: &[&str], dir: &Path) -> Command {
-        let mut command = self.cluster.launcher.allmend();
-        command.args(order).arg(dir);
-        command
-    }
-
     /// Runs `allmend` with an `order` that works on `dir`, and returns what it has printed.
     pub fn administer(&self, order: &[&str], dir: &Path) -> Result<String> {
-        let (status, output) = self.cluster.run(order[0], self.command_on(order, dir), PATIENCE)?;
-        ensure!(status.success(), "`{}` said: {output}", order.join(" "));
-        Ok(output)
+        self.cluster.administer(order, dir, PATIENCE)
     }
 
     /// Starts to do the same.
     pub fn start_administering(&self, order: &[&str], dir: &Path) -> Result<Process> {
-        self.cluster.start(&format!("{}-interrupted", order[0]), self.command_on(order, dir))
+        self.cluster.start(&format!("{}-interrupted", order[0]), self.cluster.command_on(order, dir))
     }
 
     /// The state of each quota in or around `dir`.
