@@ -109,6 +109,25 @@ fn paths_work_as_people_type_them_and_nothing_is_overwritten() {
 }
 
 #[test]
+fn a_slash_after_the_new_path_means_a_directory() {
+    let farm = Farm::new(1);
+    let script = "
+        mkdir 0/show; cd 0/show; trash enable . --min-age 0
+        mkdir shot; touch shot/frame a b c; rm -r *
+    ";
+    sh(&farm, script).expect_success();
+    sh(&farm, "trash restore 0/show/a --to 0/show/new/").expect_refusal("new/ is not a directory");
+    let script = "
+        cd 0/show; mkdir new
+        (trash restore a b --to new/; trash restore shot/ --to take/; cd new; trash restore ../c --to .) >/dev/null
+        find . -type f | sort; touch a; rm a
+    ";
+    assert_eq!(sh(&farm, script).expect_success(), "./new/a\n./new/b\n./new/c\n./take/frame\n");
+    sh(&farm, "trash restore 0/show/a --to 0/show/new/").expect_refusal("new/a exists");
+    farm.finish();
+}
+
+#[test]
 fn a_user_gets_back_only_what_he_could_have_read() {
     let farm = Farm::new(1);
     let script = "

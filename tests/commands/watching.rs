@@ -3,6 +3,7 @@
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -90,6 +91,34 @@ fn top_and_the_log_say_who_waits_for_whom_while_a_node_is_paused() {
         assert!(wait["name"] == "node1" && wait["on_name"] == "node0" && wait["stalled"] == true, "{wait}");
         assert!(picture["nodes"][0]["name"] == "node0" && picture["nodes"][0]["load"].is_null());
         assert!(text.contains("1 of 2 nodes well") && text.contains("does not answer"), "{text}");
+    });
+    farm.finish();
+}
+
+#[test]
+fn top_counts_the_bytes_that_reads_get_and_not_those_that_they_ask_for() {
+    let farm = Farm::new(1);
+    fs::write(farm.path(0, "small"), [7; 100]).unwrap();
+    // A call and its bytes can fall in different intervals, so only one with many calls is judged.
+    let bytes_a_call = |list: &Value| {
+        let calls = list[0]["calls_per_second"].as_f64().filter(|calls| *calls >= 20.0)?;
+        Some(list[0]["bytes_per_second"].as_f64()? / calls).filter(|bytes| *bytes > 0.0)
+    };
+    // Other threads can answer the first kind of read, and only the adapter the second.
+    for flags in [libc::O_DIRECT, libc::O_DIRECT | libc::O_NONBLOCK] {
+        let file = File::options().read(true).custom_flags(flags).open(farm.path(0, "small")).unwrap();
+        let read = |_| assert_eq!(file.read_at(&mut [0; 64 << 10], 0).unwrap(), 100);
+        while_busy(4, read, || {
+            for list in ["jobs", "users"] {
+                let bytes = wait_for("the reads to show", || bytes_a_call(&top(&farm)[list]));
+                assert!(bytes < 200.0, "{list} get {bytes} bytes a call");
+            }
+        });
+    }
+    let file = File::options().write(true).open(farm.path(0, "small")).unwrap();
+    let write = |_| file.write_all_at(&[7; 1000], 0).unwrap();
+    while_busy(1, write, || {
+        wait_until("the writes to show", || bytes_a_call(&top(&farm)["jobs"]) > Some(200.0));
     });
     farm.finish();
 }

@@ -86,7 +86,7 @@ enum Action {
         /// Where it was.
         #[arg(required = true, value_name = "PATH")]
         paths: Vec<PathBuf>,
-        /// Restore it under this path, which must not exist.
+        /// Restore it under this path, which must not exist. With a slash at its end, into that directory.
         #[arg(long, value_name = "NEW")]
         to: Option<PathBuf>,
         #[command(flatten)]

@@ -1,6 +1,8 @@
 //! `allmend trash restore`. It fails for a path of which nothing has come back.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
+use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
@@ -16,7 +18,10 @@ use crate::process::{complain, print};
 const NAMED_MAX: usize = 10;
 
 pub fn run(paths: &[PathBuf], to: Option<&Path>, period: Period) -> Result<ExitCode> {
-    ensure!(to.is_none() || paths.len() == 1, "--to is for one path at a time");
+    ensure!(
+        paths.len() == 1 || to.is_none_or(|to| means_a_directory(to) && to.is_dir()),
+        "--to is for one path at a time, unless it is an existing directory with a slash at its end"
+    );
     let mut code = ExitCode::SUCCESS;
     for path in paths {
         if let Err(error) = restore(path, to, period) {
@@ -29,12 +34,14 @@ pub fn run(paths: &[PathBuf], to: Option<&Path>, period: Period) -> Result<ExitC
 
 fn restore(typed: &Path, to: Option<&Path>, period: Period) -> Result<()> {
     let place = Place::of(typed)?;
+    let to = to.map(|to| new_path(&place, to, period)).transpose()?;
+    let to = to.as_deref();
     let action = match to {
         None => TrashAction::Restore,
         Some(to) => {
             ensure!(
                 to.symlink_metadata().is_err(),
-                "{} exists; give --to a path that does not",
+                "{} exists; give --to a path that does not, or a directory with a slash at its end",
                 printable(to)
             );
             let other = Place::of(to).with_context(|| printable(to))?;
@@ -83,6 +90,33 @@ fn restore(typed: &Path, to: Option<&Path>, period: Period) -> Result<()> {
             )
         }
     }
+}
+
+fn means_a_directory(path: &Path) -> bool {
+    matches!(path.as_os_str().as_bytes().rsplit(|byte| *byte == b'/').next(), Some(b"" | b"." | b".."))
+}
+
+/// As with `mv`, `DIR/` gets it under its old name, and only a directory can become a `DIR/` that does not exist.
+fn new_path(place: &Place, to: &Path, period: Period) -> Result<PathBuf> {
+    if !means_a_directory(to) {
+        return Ok(to.to_owned());
+    }
+    if to.is_dir() {
+        let name = place.names.last().context("name what is to be restored, and not the whole mount")?;
+        return Ok(to.join(OsStr::from_bytes(name)));
+    }
+    // The latest version is listed first.
+    let mut kind = None;
+    place.run(TrashAction::List, period, |event| match event {
+        TrashEvent::Listed(item) if item.path.is_empty() => kind = kind.or(Some(item.kind)),
+        _ => {}
+    })?;
+    ensure!(
+        kind.is_none_or(|kind| kind == FileKind::Directory),
+        "{} is not a directory; make it first, or leave out the slash to give the file that name",
+        printable(to)
+    );
+    Ok(to.to_owned())
 }
 
 fn counted(count: usize, one: &str, many: &str) -> String {

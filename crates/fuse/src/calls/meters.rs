@@ -3,11 +3,14 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde_json::{Value, json};
+use zerocopy::FromBytes;
 
 use super::busiest::Demand;
-use crate::protocol::abi::Opcode;
+use crate::protocol::abi::{Opcode, SizeOut};
+use crate::protocol::reply::Reply;
 
 /// The upper bounds of a histogram's buckets. One more takes all that is longer.
 const BOUNDS_US: [u64; 12] =
@@ -28,9 +31,25 @@ struct Histogram {
     sum: Duration,
 }
 
+/// How much a request has read or written. Programs often ask for far more than a file has.
+pub fn bytes_moved(opcode: Opcode, reply: &Reply) -> u64 {
+    match (opcode, reply) {
+        (Opcode::Read, Reply::Data(data)) => data.len() as u64,
+        (Opcode::Read, Reply::Pieces(pieces)) => bytes_in(pieces),
+        (Opcode::Write, Reply::Small(out, _)) => {
+            SizeOut::read_from_prefix(out).map_or(0, |(out, _)| out.size.into())
+        }
+        _ => 0,
+    }
+}
+
+pub fn bytes_in(pieces: &[Bytes]) -> u64 {
+    pieces.iter().map(|piece| piece.len() as u64).sum()
+}
+
 impl Meters {
     /// Counts a request of user `uid` that has been answered, and that read or wrote `bytes`.
-    pub fn count(&self, opcode: Opcode, took: Duration, uid: u32, bytes: u32) {
+    pub fn count(&self, opcode: Opcode, took: Duration, uid: u32, bytes: u64) {
         let mut latencies = self.latencies.borrow_mut();
         let histogram = latencies.entry(opcode as u32).or_default();
         histogram.counts[BOUNDS_US.partition_point(|bound| Duration::from_micros(*bound) < took)] += 1;
@@ -40,7 +59,7 @@ impl Meters {
         if matches!(opcode, Opcode::Release | Opcode::Releasedir) {
             return;
         }
-        self.count_demand(uid, Demand { calls: 1, bytes: bytes.into() });
+        self.count_demand(uid, Demand { calls: 1, bytes });
     }
 
     /// Counts requests of user `uid` without their times.

@@ -21,6 +21,7 @@ use super::Adapter;
 use super::busiest::Demand;
 use super::handles::OpenFile;
 use super::leaving::Stage;
+use super::meters::bytes_in;
 use crate::protocol::abi::{InHeader, NodeId, Opcode, TRANSFER_LOCK_OWNER, TransferIn};
 
 const TALLIED_MAX: usize = 4096;
@@ -87,7 +88,7 @@ impl Offers {
         let mut tally = self.tallies[thread].0.lock().expect("a panic stops the node");
         let is_watched = self.are_watched.load(Relaxed) && tally.len() < TALLIED_MAX;
         let key = if is_watched { (header.uid, header.thread, header.node) } else { (header.uid, 0, 0) };
-        *tally.entry(key).or_default() += Demand { calls: 1, bytes: read.size.into() };
+        *tally.entry(key).or_default() += Demand { calls: 1, bytes: bytes_in(&pieces) };
         Some(pieces)
     }
 
