@@ -511,6 +511,41 @@ fn a_rename_keeps_its_second_try_though_a_file_that_an_earlier_call_has_looked_a
     farm.finish();
 }
 
+/// The lookup of its source follows one of its target's name, so the node cannot tell which is which.
+#[test]
+fn a_rename_between_names_that_are_alike_is_not_sent_back_twice() {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
+    farm.shell("mkdir -p 0/todo/shot 0/done; touch 0/todo/shot/frame 0/done/shot");
+    let [todo, done] = ["todo", "done"].map(|name| File::open(farm.path(1, name)).unwrap());
+    let look = |dir: &File, path| rustix::fs::openat(dir, path, rustix::fs::OFlags::PATH, 0.into()).unwrap();
+    let asked = || node.counter("/fuse/calls/getattr");
+    let outcome = thread::scope(|scope| {
+        let rename = scope.spawn(|| {
+            wait_until("the directories to be cached", || {
+                let [first, second] = [asked(), asked()];
+                drop([look(&todo, "."), look(&done, "shot")]);
+                asked() - second == second - first
+            });
+            let _file = look(&done, "shot");
+            // On another thread, since a request of this one would part the two lookups.
+            scope.spawn(|| node.set_failpoints("fuse.lookup.begin hold")).join().unwrap();
+            rustix::fs::renameat(&todo, "shot", &done, "shot")
+        });
+        node.wait_for_failpoint("fuse.lookup.begin");
+        farm.shell("cd 0/done; rm shot; mkdir shot");
+        node.set_failpoints("fuse.rename.begin hold");
+        node.wait_for_failpoint("fuse.rename.begin");
+        farm.shell("cd 0/done; mv shot moved; mkdir shot");
+        node.set_failpoints("");
+        rename.join().unwrap()
+    });
+    assert_eq!(outcome, Ok(()));
+    farm.shell("test -e 1/done/shot/frame; test ! -e 1/todo/shot; touch 1/done/moved/alive");
+    drop((todo, done));
+    farm.finish();
+}
+
 #[test]
 fn a_rename_is_not_refused_for_files_that_never_existed_together_in_its_second_try() {
     allmend_env::known_bug("the-kernel-refuses-a-rename-by-two-lookups", "by two moments", || {

@@ -99,3 +99,11 @@ fn every_promise_holds_when_threads_are_kept_off_the_processor_for_seconds() {
 fn a_node_leaves_without_an_error_while_a_thin_disk_is_full() {
     assert_eq!(run(2_002_175, &Options::default()).failure, None);
 }
+
+/// In the first seed the node cannot read its caller's paths, and in the second they end alike.
+#[test]
+fn a_rename_whose_source_may_be_taken_for_its_target_does_not_say_estale() {
+    for seed in [7_005_836, 7_007_078] {
+        assert_eq!(run(seed, &Options { syscalls: true, ..Options::default() }).failure, None, "{seed}");
+    }
+}

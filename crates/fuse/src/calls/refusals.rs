@@ -5,7 +5,8 @@
 //! if the refusal is no longer true the call is sent back.
 //!
 //! A request does not say which of its call's lookups it is, nor whether the one before was the same call's. To mistake them
-//! would use up the only second try, so both names must be those with which the call's paths end.
+//! would use up the only second try, so both names must be those with which the call's paths end. If those end alike,
+//! what is taken for the source may still be the target, and the second try allows for that.
 
 use std::time::Duration;
 
@@ -65,16 +66,14 @@ impl Adapter {
         (target, found): (&Name, FileId),
         request: &Request,
     ) -> Result<bool, Errno> {
-        let Purpose::Rename { may_replace, endings, .. } =
+        let Purpose::Rename { may_replace, endings: Some(endings), .. } =
             self.cache.kernel.purpose(request.header.thread).await
         else {
             return Ok(false);
         };
         let is_refused = |file: FileId| !may_replace || file.is_directory() != found.is_directory();
         let is_source = |(source, file): &&(Name, FileId)| {
-            source != target
-                && is_refused(*file)
-                && endings.is_none_or(|endings| endings == [ending(&source.1), ending(&target.1)])
+            source != target && is_refused(*file) && endings == [ending(&source.1), ending(&target.1)]
         };
         let Some((source, _)) = sources.iter().find(is_source) else { return Ok(false) };
         let Some(dir) = self.file_of(source.0) else { return Ok(false) };
@@ -82,7 +81,19 @@ impl Adapter {
         if self.fs.resolve(dir, &source.1).await.is_ok_and(|(now, _)| now.is_some_and(is_refused)) {
             return Ok(true);
         }
+        let are_alike = source.1 == target.1;
+        // A directory on the way that is called the same could be the target too, but must keep its dentry if it is not.
+        if are_alike && [source, target].into_iter().any(|name| self.lies_below_namesake(name)) {
+            return Ok(true);
+        }
         reached("a rename was kept from being judged by two moments");
-        Err(self.second_try([source, target], request))
+        Err(match are_alike {
+            true => self.retries.send_back(request, target, std::iter::empty()),
+            false => self.second_try([source, target], request),
+        })
+    }
+
+    fn lies_below_namesake(&self, name: &Name) -> bool {
+        self.cache.inodes.borrow().way_to(name).skip(1).any(|above| above.1 == name.1)
     }
 }
