@@ -21,6 +21,10 @@ const STREAK_MIN: u32 = 16;
 /// After how many more the machine's load is looked at again.
 const LOAD_PERIOD: u32 = 256;
 
+static TRIED: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    std::env::var("POLL").map_or(SHORT_WAIT_ALONE, |it| Duration::from_micros(it.parse().unwrap()))
+});
+
 pub struct Polling {
     processors: usize,
     streak: u32,
@@ -45,7 +49,7 @@ impl Polling {
 
     /// Notes how long the node has just waited for a request.
     pub fn waited(&mut self, wait: Duration, has_one_caller: bool) {
-        self.short_wait = if has_one_caller { SHORT_WAIT_ALONE } else { SHORT_WAIT };
+        self.short_wait = if has_one_caller { *TRIED } else { SHORT_WAIT };
         if wait >= self.short_wait {
             (self.streak, self.is_on) = (0, false);
             return;
