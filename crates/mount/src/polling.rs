@@ -25,6 +25,18 @@ static TRIED: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
     std::env::var("POLL").map_or(SHORT_WAIT_ALONE, |it| Duration::from_micros(it.parse().unwrap()))
 });
 
+static YIELD: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
+    std::env::var("YIELD").map_or(Duration::MAX, |it| Duration::from_micros(it.parse().unwrap()))
+});
+
+static FORGIVE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("FORGIVE").is_ok());
+
+pub fn make_way(waited: Duration) {
+    if waited >= *YIELD {
+        std::thread::yield_now();
+    }
+}
+
 pub struct Polling {
     processors: usize,
     streak: u32,
@@ -51,7 +63,7 @@ impl Polling {
     pub fn waited(&mut self, wait: Duration, has_one_caller: bool) {
         self.short_wait = if has_one_caller { *TRIED } else { SHORT_WAIT };
         if wait >= self.short_wait {
-            (self.streak, self.is_on) = (0, false);
+            (self.streak, self.is_on) = (0, *FORGIVE && has_one_caller && self.is_on && self.streak >= 64);
             return;
         }
         self.streak = self.streak.wrapping_add(1);
