@@ -21,22 +21,6 @@ const STREAK_MIN: u32 = 16;
 /// After how many more the machine's load is looked at again.
 const LOAD_PERIOD: u32 = 256;
 
-static TRIED: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    std::env::var("POLL").map_or(SHORT_WAIT_ALONE, |it| Duration::from_micros(it.parse().unwrap()))
-});
-
-static YIELD: std::sync::LazyLock<Duration> = std::sync::LazyLock::new(|| {
-    std::env::var("YIELD").map_or(Duration::MAX, |it| Duration::from_micros(it.parse().unwrap()))
-});
-
-static FORGIVE: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("FORGIVE").is_ok());
-
-pub fn make_way(waited: Duration) {
-    if waited >= *YIELD {
-        std::thread::yield_now();
-    }
-}
-
 pub struct Polling {
     processors: usize,
     streak: u32,
@@ -61,9 +45,9 @@ impl Polling {
 
     /// Notes how long the node has just waited for a request.
     pub fn waited(&mut self, wait: Duration, has_one_caller: bool) {
-        self.short_wait = if has_one_caller { *TRIED } else { SHORT_WAIT };
+        self.short_wait = if has_one_caller { SHORT_WAIT_ALONE } else { SHORT_WAIT };
         if wait >= self.short_wait {
-            (self.streak, self.is_on) = (0, *FORGIVE && has_one_caller && self.is_on && self.streak >= 64);
+            (self.streak, self.is_on) = (0, false);
             return;
         }
         self.streak = self.streak.wrapping_add(1);

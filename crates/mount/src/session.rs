@@ -338,7 +338,6 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
                     let idle_since = now();
                     let stay_awake = async {
                         while idle_since.elapsed() < polling.patience() {
-                            crate::polling::make_way(idle_since.elapsed());
                             yield_now().await;
                         }
                         std::future::pending().await
