@@ -45,3 +45,13 @@ If a private directory's own user makes it again with a wider mode, it still get
 | File handles | On every node, through moves, a lost name, `chattr +i`, the trash and a restore. |
 | The trash | With a full quota, sticky and protected directories, a user namespace, and odd paths. `--since` refuses `yesterday`, a bare date and `+01:00`, and says what to write. `--to new/` makes a *file* called `new`. |
 | `top` | It named the right jobs and files. A job's MB/s counts the bytes asked for, so it can pass its node's. |
+
+## The two small faults, mended
+
+**`--to new/`.** A path's components drop a last slash, so the node never saw it. It now means what it does to `mv`: an existing directory gets the file under its old name, and a missing one is refused, unless what comes back is a directory.
+To make the directory, as `rsync` does, would leave one behind after a typing mistake. Without the slash an existing directory is still refused, or a second `restore shot --to new` would put an older `shot` inside the first.
+
+**`top`.** A job that read a file of 100 bytes into 64 KiB was shown with 65,536 bytes a call. The call is counted before it is carried out, while its file still has a path, and its bytes were counted with it. They are now taken from the reply, by the
+responders too. That costs an unwatched node one more branch. A job can still pass its node's MB/s, which are the disk's.
+
+The tests are `a_slash_after_the_new_path_means_a_directory` and `top_counts_the_bytes_that_reads_get…`. Both fail on `fe948e63`.
