@@ -31,7 +31,7 @@ In /etc/fstab:
 
 mount(8) drops the options suid and dev, so write allow-suid and allow-dev.
 If the mount fails, or its node is stopped by a signal, the bare directory is immutable until the next mount.
-A node that is fenced stays down until it is mounted again. The systemd unit allmend@.service does that.";
+Without the option rejoin, a node that is fenced stays down until it is mounted again.";
 
 /// What `mount` takes to mean that the mount failed.
 const MOUNT_FAILURE: u8 = 32;
