@@ -59,7 +59,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [write-back](decisions/write-back.md): space is reserved at `write`, and blocks are chosen late.
 - [write-behind](decisions/write-behind.md): early writes that decide nothing, and `copy_file_range` inside the node.
 - [data-checksums](decisions/data-checksums.md): items of their own, each right or unknown after any crash.
-- [slow-writes](decisions/slow-writes.md): what does not explain small writes, and why one connection ends at 2,700 MiB/s.
+- [slow-writes](decisions/slow-writes.md): small writes wait for wake-ups, and why one connection ends at 2,700 MiB/s.
 - [node-cache](decisions/node-cache.md): what the node keeps of files' bytes, when that goes, and why counting bytes did not bound memory.
 - [carried-data](decisions/carried-data.md): why a small file's `close` still waits for two writes.
 - [lost-writes](decisions/lost-writes.md): the inode counts the write-backs that failed, so any node's `fsync` reports them.
