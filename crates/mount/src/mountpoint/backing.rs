@@ -99,7 +99,7 @@ fn take_loop_device(path: &Path) -> io::Result<OwnedFd> {
         0.. => Ok(()),
         _ => Err(Errno::from_io_error(&io::Error::last_os_error()).unwrap_or(Errno::IO)),
     };
-    for number in numbers_to_try() {
+    for number in numbers_to_try(|number| !Path::new(&format!("/sys/block/loop{number}/loop")).exists()) {
         // SAFETY: its argument is a number.
         match checked(unsafe { libc::ioctl(control.as_raw_fd(), LOOP_CTL_ADD, libc::c_ulong::from(number)) })
         {
@@ -123,15 +123,15 @@ fn take_loop_device(path: &Path) -> io::Result<OwnedFd> {
     Err(io::Error::other("every loop device is in use"))
 }
 
-/// Each free number, beginning with the lowest. Whoever loses a race has slept through the winner's tens of milliseconds
-/// in the kernel, so a crowd must not go on together. Each further number is drawn from four times as many.
-fn numbers_to_try() -> impl Iterator<Item = u32> {
+/// Each free number. The lowest comes first, and each further one is drawn from a quarter more. Every look takes the one lock
+/// of `/sys` (`kernfs_dop_revalidate`), so a crowd must neither look at all that are in use, nor go on together.
+fn numbers_to_try(mut is_free: impl FnMut(u32) -> bool) -> impl Iterator<Item = u32> {
     let (mut untried, mut choices) = (Vec::from_iter(LOOP_NUMBERS.rev()), 1_usize);
     std::iter::from_fn(move || {
         while !untried.is_empty() {
             let number = untried.remove(untried.len() - 1 - random() as usize % choices.min(untried.len()));
-            if !Path::new(&format!("/sys/block/loop{number}/loop")).exists() {
-                choices = LOOP_NUMBERS.len().min(choices * 4);
+            choices = LOOP_NUMBERS.len().min(choices + choices / 4 + 1);
+            if is_free(number) {
                 return Some(number);
             }
         }
@@ -143,4 +143,25 @@ fn device_number(number: u32) -> io::Result<rustix::fs::Dev> {
     let text = std::fs::read_to_string(format!("/sys/block/loop{number}/dev"))?;
     let parse = |(major, minor): (&str, &str)| Some(makedev(major.parse().ok()?, minor.parse().ok()?));
     text.trim().split_once(':').and_then(parse).ok_or_else(|| io::ErrorKind::InvalidData.into())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_thousand_devices_in_use_take_few_looks_and_no_free_one_is_missed() {
+        let free = LOOP_NUMBERS.start + 1024..LOOP_NUMBERS.end;
+        let mut looks = 0;
+        let first = numbers_to_try(|number| {
+            looks += 1;
+            free.contains(&number)
+        })
+        .next();
+        assert!(first.is_some() && looks < 100, "{looks} looks");
+
+        let mut all = Vec::from_iter(numbers_to_try(|number| free.contains(&number)));
+        all.sort_unstable();
+        assert!(all.into_iter().eq(free));
+    }
 }
