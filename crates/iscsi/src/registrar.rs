@@ -194,28 +194,29 @@ impl Registrar {
         let is_working =
             |path: &Path| path.is_up() && path.is_admitted() && path.access.get() != Access::Unavailable;
         let drainer = find(&|path| is_working(path) && may_preempt(path) && !path.is_surplus.get());
+        // A node that leaves takes no new registration, unless it lacks a path that can take away those of the others.
+        let wants_more_paths = !is_leaving || drainer.is_none();
         if let Some(path) = drainer.filter(|_| find(&must_go).is_some()) {
             return Some(Step::Drain(path));
         }
         if let Some(path) = find(&|path| self.session.can_retire(path)) {
             return Some(Step::Retire(path));
         }
-        let working = find(&is_working);
-        match working {
+        match find(&is_working) {
+            // It keeps every path that works for as long as another cannot give up its own registration.
             Some(path)
-                if is_leaving && find(&|path| path.may_be_registered() && !path.is_admitted()).is_none() =>
+                if is_leaving && find(&|path| path.may_be_registered() && !is_working(path)).is_none() =>
             {
                 Some(Step::Unregister(path))
             }
-            _ => find(&|path| {
-                path.awaits_admission() && (path.may_be_registered() || !is_leaving || working.is_none())
-            })
-            .map(Step::Admit)
-            .or_else(|| {
-                let writer =
-                    find(&|path| is_working(path) && self.session.is_vetted(path) && marker.can_use(path));
-                writer.filter(|_| self.session.may_clear_mark()).map(Step::ClearMark)
-            }),
+            _ => find(&|path| path.awaits_admission() && (path.may_be_registered() || wants_more_paths))
+                .map(Step::Admit)
+                .or_else(|| {
+                    let writer = find(&|path| {
+                        is_working(path) && self.session.is_vetted(path) && marker.can_use(path)
+                    });
+                    writer.filter(|_| self.session.may_clear_mark()).map(Step::ClearMark)
+                }),
         }
     }
 

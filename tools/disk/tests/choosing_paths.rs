@@ -3,8 +3,10 @@
 mod simulation;
 
 use std::net::SocketAddr;
+use std::rc::Rc;
 
-use allmend_disk::ControllerState::{Dead, Hung, NonOptimized, Optimized, Standby};
+use allmend_device::{Testimony, Witness};
+use allmend_disk::ControllerState::{Dead, Hung, NonOptimized, Optimized, Standby, Transitioning};
 use allmend_disk::Faults;
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::Host;
@@ -33,6 +35,27 @@ fn portals_of(array: &SimDisk, key: u64) -> Vec<usize> {
         Vec::from_iter(initiators.filter(|it| it.registered && it.key == key).map(|it| it.controller));
     portals.sort_unstable();
     portals
+}
+
+/// With a witness, as a mount has, a path can drain another only after it has read the volume.
+fn give_witness(disk: &Disk) -> Rc<Witness> {
+    let witness = Rc::new(Witness {
+        offset: 0.into(),
+        testify: Box::new(|_, _| Testimony::Unfenced),
+        durable: 0.into(),
+        precedes_preemption: false,
+        may_be_slow: false,
+    });
+    disk.heed(&witness);
+    witness
+}
+
+async fn assert_leaves_soon(array: &SimDisk, disk: &Disk) {
+    timeout(ms(20_000), disk.unregister()).await.expect("it has not left").unwrap();
+    let mut left = array.report().initiators;
+    // A key's variants differ from it only in the top byte.
+    left.retain(|it| it.registered && it.key << 8 == WRITER << 8);
+    assert!(left.is_empty(), "it has left a key behind: {left:x?}");
 }
 
 async fn assert_writes_soon(disk: &Disk) {
@@ -168,6 +191,53 @@ fn no_write_lands_on_a_later_one_while_paths_are_exchanged() {
         sleep(ms(3000)).await;
         assert_writes_soon(&disk).await;
         load.assert_running();
+    });
+}
+
+#[test]
+fn a_node_leaves_through_a_spare_if_one_path_is_dead_and_the_other_comes_back_in_standby() {
+    simulate(16, async || {
+        let array = new_array(4, Faults::default());
+        let (_stayer, leaver) = (node(&array, FENCER).await, node(&array, WRITER).await);
+        let (_witness, used) = (give_witness(&leaver), portals_of(&array, WRITER));
+        for state in [Dead, Standby] {
+            array.set_controller(used[0], state);
+            sleep(ms(2000)).await;
+        }
+        array.set_controller(used[1], Dead);
+        assert_leaves_soon(&array, &leaver).await;
+    });
+}
+
+#[test]
+fn a_node_leaves_though_its_last_registered_path_becomes_unavailable() {
+    simulate(16, async || {
+        let array = new_array(2, Faults { latency_us: 20_000, ..Faults::default() });
+        let (_stayer, leaver) = (node(&array, FENCER).await, node(&array, WRITER).await);
+        let _witness = give_witness(&leaver);
+        // The node is to learn of it from a read, while it unregisters the other path.
+        sleep(ms(500)).await;
+        array.set_controller(pick(&[0, 1]), Transitioning);
+        let reads = futures::future::join_all([leaver.read(0, 512), leaver.read(0, 512)]);
+        futures::future::join(reads, assert_leaves_soon(&array, &leaver)).await;
+    });
+}
+
+#[test]
+fn a_node_leaves_whatever_becomes_of_the_other_controllers_while_one_serves() {
+    simulate(300, async || {
+        let array = new_array(4, Faults { latency_us: pick(&[0, 20_000]), ..Faults::default() });
+        let (_stayer, leaver) = (node(&array, FENCER).await, node(&array, WRITER).await);
+        let (_witness, spared) = (give_witness(&leaver), random() as usize % 4);
+        let upset = async || {
+            for _ in 0..6 {
+                let state = pick(&[Dead, Dead, Hung, Standby, Standby, Transitioning, NonOptimized]);
+                array.set_controller((spared + pick(&[1, 2, 3])) % 4, state);
+                sleep(ms(random() % pick(&[5, 100, 1000]))).await;
+            }
+        };
+        upset().await;
+        futures::future::join(upset(), assert_leaves_soon(&array, &leaver)).await;
     });
 }
 
