@@ -89,6 +89,9 @@ pub struct Args {
     /// The name or address at which the other parts reach this one, by UDP. [default: the host name]
     #[arg(long, requires = "part")]
     host: Option<String>,
+    /// The UDP port for that, to suit a firewall. [default: a free one]
+    #[arg(long, requires = "part")]
+    port: Option<u16>,
     /// Write the raw record here, for --merge.
     #[arg(long, value_name = "FILE")]
     record: Option<PathBuf>,
@@ -154,6 +157,7 @@ impl Args {
                 .host
                 .clone()
                 .unwrap_or_else(|| rustix::system::uname().nodename().to_string_lossy().into()),
+            port: self.port.unwrap_or(0),
             marks: self.marks.clone(),
             keep: self.keep,
         }

@@ -47,6 +47,8 @@ pub struct Config {
     pub part: Part,
     /// The name or address at which the other drivers reach this one.
     pub host: String,
+    /// The UDP port for that, or 0 for a free one.
+    pub port: u16,
     /// The file in which faults are announced.
     pub marks: Option<PathBuf>,
     /// Whether to leave the files behind. Several drivers always do.

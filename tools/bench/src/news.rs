@@ -84,10 +84,12 @@ impl News {
             let address = text.to_socket_addrs().ok().and_then(|all| all.min_by_key(SocketAddr::is_ipv6));
             address.with_context(|| format!("cannot resolve {text}: give each driver its --host"))
         };
-        let own = resolve(&format!("{}:0", config.host))?;
+        let own = resolve(&format!("{}:{}", config.host, config.port))?;
         // A machine's name often leads to its loopback on that machine alone, and is then no guide.
         let is_literal = config.host.trim_matches(['[', ']']).parse::<std::net::IpAddr>().is_ok();
-        let socket = UdpSocket::bind(if is_literal { own } else { ([0, 0, 0, 0], 0).into() })?;
+        let own = if is_literal { own } else { ([0, 0, 0, 0], config.port).into() };
+        let socket =
+            UdpSocket::bind(own).with_context(|| format!("cannot listen at {own} for the other parts"))?;
         socket.set_read_timeout(Some(HEARTBEAT))?;
         let addresses = meet(config, "address", &format!("{}:{}", config.host, socket.local_addr()?.port()))?;
         let driver = |text: &String| resolve(text).map(Driver::at);

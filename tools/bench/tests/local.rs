@@ -58,6 +58,7 @@ fn config(dir: &TempDir, workload: Kind, milliseconds: u64) -> Config {
         seed: 1,
         part: Part { index: 0, count: 1 },
         host: "127.0.0.1".into(),
+        port: 0,
         marks: Some(dir.path().join("marks")),
         keep: false,
     }
