@@ -25,6 +25,8 @@ Written down beforehand, to be checked against the run:
 The smallest that shows a trend is three sizes. With four nodes to a machine of four cores, that is 16, 32 and 64 machines, and one more for the disk.
 `scripts/hosts` has each step, and [docs/scale.md](../../docs/scale.md#method) the commands. At each size: flat out, and then at 625 a second for each node, with one machine's power cut in the middle.
 
+A second question has come up since, which the 64 machines can answer with 16 nodes each: **is the [collapse of 1,024 cold nodes](crowds.md#a-fourth-loop) the cluster's own, or only that of 32 crowded cores?**
+
 ## The rehearsal
 
     scripts/hosts rehearse 4 3 --scale 0.05 --rate 1000 --warm-up 1s -d 8s
