@@ -25,7 +25,7 @@ and the fixes that name a feature are not in effect. A new volume has all featur
 - `fstat` of a FIFO or working directory that another node has removed says `ESTALE` if no node remembers its last attributes. It showed old ones. Take that to mean "removed".
 - A watch or a semaphore on a file that was found while another node was slow keeps working, also in a sticky directory. A second user's `O_PATH` open of it now waits for that node.
 - `linkat` of an `O_PATH` descriptor works after its name was removed, if the file has another.
-- A call that failed with its node can no longer change its directory's times afterwards. A `rename` no longer says `ESTALE` because a lookup was slow.
+- A call that failed with its node can no longer change its directory's times afterwards. A `rename` no longer says `ESTALE` because a lookup was slow, or because [its source was taken for its target](a-renames-source-was-taken-for-its-target.md).
 - **Nodes now take turns at a SQLite database in WAL mode,** which could lose a confirmed commit when a node died. A connection waits while another node has one open, and fails after 10 s. Close connections when idle, or use a rollback journal.
 - On a busy node, an unlock or a directory's `fsync` confirmed stores to mappings that a crash then lost, a store undid a later `futimens`, and a program that had ended gave `ETXTBSY`.
 - An unlock now says `EIO` if its node was fenced before the stores to that file were durable.

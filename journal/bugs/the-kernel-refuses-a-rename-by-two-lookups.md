@@ -23,6 +23,7 @@ The kernel starts a call again only once, and takes `ESTALE` for a dentry that i
 - the second try meets the same race;
 - the kernel already has an inode under the target's name, and that is either the same file, which has left and come back, or has lost its dentry;
 - both names are emptied and taken again while the node looks;
+- both paths end alike, and [so does the path of a directory on the way](a-renames-source-was-taken-for-its-target.md);
 - the caller may not be traced, or uses io_uring.
 
 To answer that the target is absent has the kernel send the rename, and needs no second try. That was built, and given up: to any other lookup the answer is false, the paths do not always tell which one it is,

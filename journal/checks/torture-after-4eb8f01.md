@@ -51,6 +51,7 @@ The hour's command with `--duration 18m --races --controllers 2 --seed 20270105`
 | Arguments of `allmend-sim` | Outcome |
 |---|---|
 | `--trash --quotas --scrubs --from 8000000 --seeds 3000` | None failed. |
-| `--syscalls --from 7000000 --seeds 8000` | **7005836 and 7007078 failed:** a plain `rename` said `ESTALE`. Neither has been traced. |
+| `--syscalls --from 7000000 --seeds 8000` | **7005836 and 7007078 failed:** a plain `rename` said `ESTALE`. |
 
-Two recent changes touch what a rename's lookups tell the node, and are the first suspects: [names presumed absent](../decisions/publishing.md), and [a source's sighting that is ignored](../decisions/flags-and-overlays.md#overlays).
+Two recent changes touch what a rename's lookups tell the node, and were the first suspects: [names presumed absent](../decisions/publishing.md), and [a source's sighting that is ignored](../decisions/flags-and-overlays.md#overlays).
+[The cause](../bugs/a-renames-source-was-taken-for-its-target.md) was neither.
