@@ -35,6 +35,8 @@ pub enum Lock {
     Relabelling,
     /// The turn to empty the trash early (see `trash::expiry`). Nobody waits for it.
     Trash,
+    /// The turn to adopt ledgers, on a volume that has a trash (see `trash::filing`). Who waits for it holds no other.
+    Adoption,
     /// Nothing. A node pins it while its kernel has the directory with this inode (see `names::moves`), or has the
     /// program with it open for writing (see `data::running`).
     Presence(BlockAddr),
@@ -52,6 +54,7 @@ impl fmt::Display for Lock {
             Self::Ledger(slot) => write!(f, "the ledger of slot {slot}"),
             Self::Relabelling => write!(f, "counting the files of a quota"),
             Self::Trash => write!(f, "emptying the trash"),
+            Self::Adoption => write!(f, "taking over what dead nodes have left"),
             Self::Growth => write!(f, "growing the volume"),
             Self::Unmapping => write!(f, "giving space back to the disk"),
             Self::Presence(inode) => write!(f, "the list of nodes that are present in inode {inode}"),
@@ -70,7 +73,7 @@ impl Lock {
             Self::Ledger(slot) => Some(slot.into()),
             Self::Group(group) => Some(group.into()),
             Self::Access(_) | Self::Growth | Self::Shortage | Self::Advisory(_) | Self::Unmapping => None,
-            Self::Relabelling | Self::Trash | Self::Presence(_) | Self::Pages(_) => None,
+            Self::Relabelling | Self::Trash | Self::Adoption | Self::Presence(_) | Self::Pages(_) => None,
         }
     }
 
@@ -93,6 +96,7 @@ impl Lock {
             20 => Self::Pages(BlockAddr(key.id)),
             23 => Self::Relabelling,
             36 => Self::Trash,
+            37 => Self::Adoption,
             _ => return None,
         })
     }
@@ -116,6 +120,7 @@ impl Lock {
             Self::Advisory(inode) => plain(7, inode.0),
             Self::Relabelling => plain(23, 0),
             Self::Trash => plain(36, 0),
+            Self::Adoption => plain(37, 0),
             Self::Growth => plain(8, 0),
             Self::Unmapping => plain(9, 0),
             Self::Presence(inode) => plain(10, inode.0),

@@ -6,6 +6,7 @@
 //! A ledger may list more open orphans than the adopter has room for. Those stay where they are until they are closed.
 //! They have no space to give, so a round of calling in space is complete without them.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use allmend_cluster::Standing;
 use allmend_env::{self as env, failpoint};
 use allmend_format::ledger::Entry;
 use allmend_format::{Block, BlockKind, Damage, Extent, Slot};
+use allmend_locks::Guard;
 use futures::future::try_join_all;
 
 use super::Allocator;
@@ -37,8 +39,10 @@ const BATCH_ENTRIES: usize = 20;
 pub(super) enum Left {
     Nothing,
     OpenOrphans,
-    /// Entries that may hold free space: their ledger was in use, or this node's has no room just now.
+    /// Entries that may hold free space, for which this node's ledger has no room just now.
     Space,
+    /// Perhaps everything, since a lock was in use.
+    Unread,
 }
 
 impl Allocator {
@@ -65,21 +69,32 @@ impl Allocator {
 
     /// Adopts every ledger that has no owner.
     pub(super) async fn adopt_all(&self) -> Result<Left> {
-        let mut left = Left::Nothing;
+        Ok(self.adopt_each(None).await?.into_iter().map(|(_, left)| left).max().unwrap_or(Left::Nothing))
+    }
+
+    /// The same for one who has the `turn` ([`Lock::Adoption`]). Returns the slots whose former owners have left nothing
+    /// there but open orphans, or `None` if this node's ledger has no room.
+    pub(crate) async fn adopt_alone(&self, turn: &Guard) -> Result<Option<Vec<Slot>>> {
+        // The head of a slot that is being recovered may be read before its replay.
+        let owned = BTreeSet::from_iter(self.members().iter().map(|node| node.slot));
+        let mut slots = self.adopt_each(Some(turn)).await?;
+        let has_room = slots.iter().all(|(_, left)| *left != Left::Space);
+        slots.retain(|(slot, left)| *left < Left::Space && !owned.contains(slot));
+        Ok(has_room.then(|| slots.into_iter().map(|(slot, _)| slot).collect()))
+    }
+
+    async fn adopt_each(&self, turn: Option<&Guard>) -> Result<Vec<(Slot, Left)>> {
+        let mut slots = Vec::new();
         for (slot, head) in self.read_ledger_heads().await? {
-            if !self.is_owned(slot) && head.is_none_or(|head| head.ledger().summary.entries != 0) {
-                match self.adopt(slot).await {
-                    Err(error) if error.is_damage() => {}
-                    adopted => left = left.max(adopted?),
+            if !self.is_owned(slot) {
+                let is_empty = head.is_some_and(|head| head.ledger().summary.entries == 0);
+                match if is_empty { Ok(Left::Nothing) } else { self.adopt(slot, turn).await } {
+                    Err(error) if error.is_damage() => slots.push((slot, Left::Nothing)),
+                    left => slots.push((slot, left?)),
                 }
             }
         }
-        Ok(left)
-    }
-
-    /// [`Allocator::adopt_all`], which says whether nothing but open orphans is left.
-    pub(crate) async fn adopt_now(&self) -> Result<bool> {
-        Ok(self.adopt_all().await? < Left::Space)
+        Ok(slots)
     }
 
     pub(crate) fn is_owned(&self, slot: Slot) -> bool {
@@ -95,9 +110,17 @@ impl Allocator {
     }
 
     /// Moves the entries of the ledger of `slot` to this node's.
-    async fn adopt(&self, slot: Slot) -> Result<Left> {
+    async fn adopt(&self, slot: Slot, turn: Option<&Guard>) -> Result<Left> {
         let Some(_guard) = self.lock_unless(Busy::Skip, Lock::Ledger(slot)).await? else {
-            return Ok(Left::Space);
+            return Ok(Left::Unread);
+        };
+        let _turn = if turn.is_none() && self.superblock.features.may_have_trash() {
+            let Some(turn) = self.lock_unless(Busy::Skip, Lock::Adoption).await? else {
+                return Ok(Left::Unread);
+            };
+            Some(turn)
+        } else {
+            None
         };
         let mut other = Ledger::read(self, slot).await?;
         let listed = other.len();

@@ -3,6 +3,8 @@
 //! A ledger lists every file that has a note, so the sweep finds whatever a crash or a busy lock has left. A file need
 //! not be closed for this: it can be restored while a program still has it open.
 
+use std::collections::BTreeSet;
+use std::future::pending;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -10,8 +12,8 @@ use allmend_env::{self as env, Pace, failpoint};
 use allmend_format::inode::Flag;
 use allmend_format::trash::{Removal, Stamp};
 use allmend_format::{FileId, NodeId};
-use allmend_locks::Mode;
-use futures::future::join_all;
+use allmend_locks::{Guard, Mode};
+use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
 use crate::inode::now;
@@ -57,27 +59,55 @@ impl Fs {
 
     /// Returns once the bins show every removal that had returned on any node, living or dead.
     pub(super) async fn settle_trash(&self) -> Result<()> {
-        loop {
-            let view = self.cluster.view();
-            let turn = self.background_turn().ok_or(Error::Stopped)?;
-            // The work is the node's, though a call has begun it.
-            let has_adopted = Interrupt::default().scope(self.adopt_now()).await?;
-            drop(turn);
-            let has_filed = async |node: NodeId| self.ask(node, FILE_NOTES, &()).await == Some(true);
-            let answers = tokio::select! {
-                biased;
-                answers = join_all(self.members().into_iter().map(has_filed)) => answers,
-                () = self.cluster.until_blocked(|| self.has_unrecoverable_member()) => vec![false],
-            };
-            if has_adopted && !answers.contains(&false) && view.number == self.cluster.view().number {
-                return Ok(());
-            }
-            if self.has_unrecoverable_member() {
-                return Err(Error::Blocked);
-            }
+        while !self.settle_slots(self.take_lock(Lock::Adoption.key(), Mode::Exclusive).await?).await? {
+            // Another node's ledger may have room.
             env::sleep(PATIENCE).await;
             interrupt::check()?;
         }
+        Ok(())
+    }
+
+    /// With the `turn` to adopt, notes can move to no ledger but this node's, which is settled last. So a slot stays
+    /// settled whoever dies meanwhile, and the nodes need never all answer at once. False if this ledger has no room.
+    async fn settle_slots(&self, turn: Guard) -> Result<bool> {
+        let (me, mut unsettled) = (self.cluster.me(), BTreeSet::from_iter(self.superblock.all_slots()));
+        let (mut asked, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
+        let has_filed = async |node: NodeId| (node, self.ask(node, FILE_NOTES, &()).await == Some(true));
+        while !unsettled.is_empty() {
+            if self.has_unrecoverable_member() {
+                return Err(Error::Blocked);
+            }
+            interrupt::check()?;
+            // Settled slots are adopted too: a node may need their space before it can answer.
+            let work = self.background_turn().ok_or(Error::Stopped)?;
+            // The work is the node's, though a call has begun it.
+            let Some(adopted) = Interrupt::default().scope(self.adopt_alone(&turn)).await? else {
+                return Ok(false);
+            };
+            drop(work);
+            adopted.iter().for_each(|slot| _ = unsettled.remove(slot));
+
+            let mut refused = Vec::new();
+            let hear = async {
+                while !unsettled.is_empty() {
+                    let is_due = |node: &NodeId| {
+                        unsettled.contains(&node.slot)
+                            && (*node != me || unsettled.len() == 1)
+                            && asked.insert(*node)
+                    };
+                    answers.extend(self.members().into_iter().filter(is_due).map(&has_filed));
+                    let Some((node, has_filed)) = answers.next().await else { return pending().await };
+                    if has_filed {
+                        unsettled.remove(&node.slot);
+                    } else {
+                        refused.push(node);
+                    }
+                }
+            };
+            _ = env::timeout(PATIENCE, hear).await;
+            refused.iter().for_each(|node| _ = asked.remove(node));
+        }
+        Ok(true)
     }
 
     /// Answers [`Fs::settle_trash`]. The ledger must have been read.

@@ -1,6 +1,7 @@
 //! A node dies at each step of a file's way into the trash, and out of it.
 
 use allmend_env::sim::Fault;
+use futures::FutureExt;
 
 use super::*;
 
@@ -43,6 +44,36 @@ fn a_tree_comes_back_whole_wherever_its_remover_or_its_restorer_dies() {
             check.await;
         });
     }
+}
+
+#[test]
+fn a_tree_comes_back_though_some_node_is_dead_at_every_moment() {
+    on_volume(256 * MIB, async |rig| {
+        let (survivor, remover) = (rig.mount().await, rig.mount().await);
+        let (_bystander, mut victim) = (rig.mount().await, rig.mount().await);
+        let remove = remover.run(async |fs| {
+            let top = show(fs, WEEK).await;
+            plant(fs, top).await;
+            let before = describe(fs, top).await;
+            remove_tree(fs, top, "shot").await;
+            (top, before)
+        });
+        let (top, before) = remove.await;
+        rig.kill(&remover);
+        let mut check = std::pin::pin!(survivor.run(async move |fs| {
+            restore(fs, "show/shot").await;
+            assert_eq!(describe(fs, top).await, before);
+        }));
+        // No newcomer lives to answer.
+        for _ in 0..20 {
+            rig.kill(&victim);
+            victim = rig.mount().await;
+            if (&mut check).now_or_never().is_some() {
+                return;
+            }
+        }
+        panic!("the restore waits for the deaths to end");
+    });
 }
 
 #[test]
