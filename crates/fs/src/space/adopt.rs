@@ -42,7 +42,7 @@ pub(super) enum Left {
     /// Entries that may hold free space, for which this node's ledger has no room just now.
     Space,
     /// Perhaps everything, since a lock was in use.
-    Unread,
+    Locked,
 }
 
 impl Allocator {
@@ -112,19 +112,11 @@ impl Allocator {
     /// Moves the entries of the ledger of `slot` to this node's.
     async fn adopt(&self, slot: Slot, turn: Option<&Guard>) -> Result<Left> {
         let Some(_guard) = self.lock_unless(Busy::Skip, Lock::Ledger(slot)).await? else {
-            return Ok(Left::Unread);
-        };
-        let _turn = if turn.is_none() && self.superblock.features.may_have_trash() {
-            let Some(turn) = self.lock_unless(Busy::Skip, Lock::Adoption).await? else {
-                return Ok(Left::Unread);
-            };
-            Some(turn)
-        } else {
-            None
+            return Ok(Left::Locked);
         };
         let mut other = Ledger::read(self, slot).await?;
         let listed = other.len();
-        let left = self.move_all(&mut other).await;
+        let left = self.move_in_turn(&mut other, turn).await;
         self.journal.release(slot.into()).await?;
         if other.len() < listed {
             env::reached("a ledger was adopted");
@@ -132,6 +124,23 @@ impl Allocator {
         }
         self.pool.stirred.notify_one();
         left
+    }
+
+    /// Without the turn it moves nothing, but still tells open orphans from space: whoever has the turn may be waiting for
+    /// a node that needs to hear that the volume is full.
+    async fn move_in_turn(&self, other: &mut Ledger, turn: Option<&Guard>) -> Result<Left> {
+        if turn.is_some() || !self.superblock.features.may_have_trash() {
+            return self.move_all(other).await;
+        }
+        if let Some(_turn) = self.lock_unless(Busy::Skip, Lock::Adoption).await? {
+            return self.move_all(other).await;
+        }
+        for batch in Vec::from_iter(other.entries()).chunks(BATCH_ENTRIES) {
+            if !self.without_open_orphans(batch).await?.is_empty() {
+                return Ok(Left::Locked);
+            }
+        }
+        Ok(Left::OpenOrphans)
     }
 
     /// Moves as much of `other` as there is room for.
