@@ -116,7 +116,8 @@ impl Fs {
             let Some(_turn) = fs.background_turn() else { return false };
             // A volume that has no room for the records keeps no trash.
             let filed = fs.file_notes_of(fs.orphans_with_work(), IfBusy::Wait).await;
-            filed.is_ok() || fs.is_out_of_space()
+            // This node is not asked again, so its death must not turn the records back into notes.
+            (filed.is_ok() || fs.is_out_of_space()) && fs.journal.durable(fs.journal.last()).await.is_ok()
         });
     }
 
