@@ -297,6 +297,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Renaming a directory to its own name said `ESTALE`](bugs/a-rename-to-its-own-name-said-estale.md)
 - [A rename was sent back for a file that an earlier call had looked at](bugs/a-rename-was-sent-back-for-an-earlier-calls-file.md)
 - [A rename said `ESTALE`, because its source was taken for its target](bugs/a-renames-source-was-taken-for-its-target.md)
+- [A restore from the trash waited for the deaths to end](bugs/a-restore-waited-for-the-deaths-to-end.md)
 - [A repair fenced nodes that had just mounted](bugs/a-repair-fenced-nodes-that-had-just-mounted.md)
 - [A repair named only a hundred files](bugs/a-repair-named-a-hundred-files.md)
 - [A repair went by the superblock of a former volume](bugs/a-repair-went-by-a-former-volumes-superblock.md)

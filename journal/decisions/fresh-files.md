@@ -71,7 +71,7 @@ The first version fetched 500 frames after eight misses among them, and `farm` o
 We made four guesses at the remaining requests, and each is now a rule: no guess in a directory that changes meanwhile, none among fewer than four files, three files in a row for a series, and no order
 by place across creators. The count hardly moved. A log of the plans then showed the causes in one run, and should have come first:
 
-- A poller misses two new frames of one node, whose id sorts before that of the node which made the 500 old ones. That passes for the start of a walk in the order of birth. The next file should have to be by the same node.
+- A poller misses two new frames of one node, whose id sorts before that of the node which made the 500 old ones. That passed for the start of a walk in the order of birth. The next file must now be by the same node.
 - A follower misses two logs of one node, and tries for up to 128 others of that node.
 
 Both need two misses by one creator, and so should be rarer with more nodes.
