@@ -13,7 +13,7 @@ class Stepped:
 
     def __init__(self, run):
         with open(f"{run.dir}/scene.log", "a") as log:
-            self.process = subprocess.Popen([sys.executable, "-B", f"{os.path.dirname(__file__)}/stepped.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, bufsize=0)
+            self.process = subprocess.Popen([sys.executable, "-B", f"{os.path.dirname(__file__)}/stepped.py"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=log, bufsize=0, start_new_session=run.scene.rejoins)
         run.processes.append(self.process)
 
     def begin(self, *call): self.process.stdin.write(json.dumps(call).encode() + b"\n")

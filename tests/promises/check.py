@@ -2,7 +2,7 @@
 """Records what clients send and get back while nodes fail, and judges the record against docs/promises.md. See README.md.
 
     ALLMEND=target/release/allmend ./check.py DIR [--nodes 6] [--seconds 60] [--rounds 1] [--faults kill,pause] [--jobs saves,names]
-    ALLMEND=target/release/allmend ./check.py DIR --scene full      a script in place of random faults: see scenes.py, aimed.py, lasting.py and keeping.py
+    ALLMEND=target/release/allmend ./check.py DIR --scene full      a script in place of random faults: see scenes.py, aimed.py, lasting.py, keeping.py and edges.py
     ./check.py DIR --local /var/tmp/a            the control: one local directory plays every node. It must pass
     ./check.py DIR --local /var/tmp/a,/var/tmp/b   nodes that never hear of each other. It must fail
     ./check.py DIR --judge                       judge the records in DIR again
@@ -11,14 +11,14 @@ Exit status: 0 no violation, 1 a violation, 2 it could not run. Needs root, ip, 
 """
 import argparse, glob, json, os, random, re, shutil, signal, subprocess, sys, threading, time, traceback
 sys.dont_write_bytecode = True
-import aimed, jobs, judge, keeping, lasting, scenes
+import aimed, edges, jobs, judge, keeping, lasting, scenes
 
 ALLMEND, HERE, URL = os.environ.get("ALLMEND", "allmend"), os.path.dirname(os.path.abspath(__file__)), "iscsi://10.9.0.1:3260,10.9.0.1:3261"
 now, between, wait_for = time.monotonic, random.uniform, scenes.wait_for
 NODE_FAULTS = ["kill", "restart", "pause", "long-pause", "power-cut", "cut", "long-cut", "pair-cut", "disk-cut"]
 FAULTS = NODE_FAULTS + ["pause", "kill", "two", "disk-crash", "disk-stall", "failover"]
 BYTES, SIZES = ["read", "sendfile", "splice", "mmap"], ["seek", "fstat"]
-SCENES = scenes.SCENES | aimed.SCENES | lasting.SCENES | keeping.SCENES
+SCENES = scenes.SCENES | aimed.SCENES | lasting.SCENES | keeping.SCENES | edges.SCENES
 
 
 def plan(n):
@@ -80,7 +80,7 @@ class Node:
         except OSError: return []
 
     def send(self, signal_): self.process.send_signal(signal_)
-    def start(self): return self.run.spawn(f"node{self.i}", *spaces[self.i], self.run.scene.program(self), "mount", URL, self.path, "--name", f"node{self.i}", *SCENE.mount_options, *opts.mount_with)
+    def start(self): return self.run.spawn(f"node{self.i}", *spaces[self.i], self.run.scene.program(self), "mount", URL, self.path, "--name", f"node{self.i}", *self.run.scene.options(self), *opts.mount_with)
 
     def watch(self, process, name):
         def wait():

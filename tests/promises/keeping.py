@@ -129,6 +129,11 @@ class Garbled(Model):
         if not self.has_been_set: raise NotSet("no bit was flipped")
 
 
+class GarbledOften(Garbled):
+    """The same with ten times the flips."""
+    faults_after_mkfs = ["flip_rate=0.02"]
+
+
 class ScrubbedModel(Model):
     """`model` beside scrubs, which fill in the sums that crashes have left unknown."""
     scrub, finished, is_over = Scrubs.scrub, 0, False
@@ -228,7 +233,7 @@ class FullTrash(Full):
         self.must(self.run.nodes[1], "for k in $(seq 50); do head -c 10M /dev/zero > old$k; done && rm old*"), super().prepare()
 
 
-SCENES = {"sums": Sums, "garbled": Garbled, "scrubbed-model": ScrubbedModel, "trash": Trash, "full-trash": FullTrash}
+SCENES = {"sums": Sums, "garbled": Garbled, "garbled-often": GarbledOften, "scrubbed-model": ScrubbedModel, "trash": Trash, "full-trash": FullTrash}
 
 if __name__ == "__main__":
     user, tool = int(sys.argv[1]), os.open(ALLMEND, os.O_RDONLY)  # The user may have no way to it by its path.

@@ -37,6 +37,10 @@ class Scene:
         """Which build a node runs. The first node's makes the volume."""
         return ALLMEND
 
+    def options(self, node):
+        """What a node is mounted with."""
+        return self.mount_options
+
     def furnish(self):
         """Makes what an emptied volume keeps, before its free space is noted."""
 

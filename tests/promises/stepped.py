@@ -34,6 +34,16 @@ def hold(path, is_mapped):
         assert kept["pages"][:] == b"old"
 
 
+def keep_open(path): kept.update(file=os.open(path, os.O_RDONLY))
+def read_kept(): return os.pread(kept["file"], MIB, 0).decode(errors="replace")
+
+
+def failing_blocks(path):
+    """Reads a file in order, so that its node reads ahead."""
+    size = os.fstat(fd := os.open(path, os.O_RDONLY)).st_size
+    return [[k, said] for k in range(size // 4096) if isinstance(said := answer(os.pread, fd, 4096, k * 4096), str)]
+
+
 def change_and_confirm(how):
     if "pages" in kept: kept["pages"][:] = b"new"
     else: os.pwrite(kept["file"], b"new", 0)
