@@ -53,8 +53,13 @@ def latest(changes):
 
 
 def cut_short(r, size): return r.last and size and size % 4096 == 0  # POSIX lets a read that meets an error return its first part
+def fell_together(w, r):
+    """Whether a change failed at a takeover of the reader's own node, after which the reader did not go on."""
+    return w.err == errno.EIO and any(t.name == r.mount and t.mount == w.mount.split()[0] and w.t0 < t.at and t.start < w.t1 for t in takeovers)
+
+
 def witness(w, r):
-    if w and w.mount != r.mount and w.t0 < r.t1 and not r.failing: w.firm = min(w.firm, max(w.end, r.t1))
+    if w and w.mount != r.mount and not fell_together(w, r) and w.t0 < r.t1 and not r.failing: w.firm = min(w.firm, max(w.end, r.t1))
 
 
 def register(changes, reads, first, promises, what):
@@ -269,7 +274,7 @@ def filled(calls):
 
 
 def judge(directory):
-    global here, struck, safe, also
+    global here, struck, safe, also, takeovers
     here, events = directory, collections.defaultdict(list)
     for e in map(json.loads, open(f"{directory}/events")): events[e["what"]].append(e)
     also = events["scene"][0]["also"] if events["scene"] and not events["not set"] else {}
