@@ -117,7 +117,7 @@ class Sums(Scene):
 
 class Garbled(Model):
     """`model` on a disk that returns a wrong bit in some reads. That may cost no error, and show in no file whose sums are known."""
-    faults_after_mkfs, also = ["flip_rate=0.002"], {"F1": "D15"}
+    faults_after_mkfs, also = ["flip_rate=0.002"], {"F1": "D15", "A2": "D17"}
     has_been_set = False
 
     def step(self):
