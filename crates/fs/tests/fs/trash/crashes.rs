@@ -56,12 +56,13 @@ fn a_tree_comes_back_though_some_node_is_dead_at_every_moment() {
             plant(fs, top).await;
             let before = describe(fs, top).await;
             remove_tree(fs, top, "shot").await;
+            fs.sync().await.unwrap();
             (top, before)
         });
         let (top, before) = remove.await;
         rig.kill(&remover);
         let mut check = std::pin::pin!(survivor.run(async move |fs| {
-            restore(fs, "show/shot").await;
+            assert_eq!(restore(fs, "show/shot").await, 33);
             assert_eq!(describe(fs, top).await, before);
         }));
         // No newcomer lives to answer.
