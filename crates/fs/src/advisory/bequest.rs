@@ -100,10 +100,7 @@ impl Fs {
 
     /// For a [successor](crate::Config::is_successor), once it has opened its predecessor's files again. [`Fs::inherit`] includes it.
     pub fn reopened(&self) {
-        if self.orphans.spared.is_in_transit.take() {
-            // It has not seen who else has been fenced lately.
-            self.orphans.spared.note_death(self.cluster.me());
-        }
+        self.orphans.spared.end_transit(self.cluster.me());
     }
 
     fn estate<'a>(&self, handles: impl IntoIterator<Item = (u64, &'a Handle)>) -> Result<Estate> {

@@ -72,7 +72,16 @@ impl Spared {
         self.is_on() && !self.is_in_transit.get() && !self.were_open.borrow().contains(&file)
     }
 
-    pub(crate) fn note_death(&self, node: NodeId) {
+    /// This node, which is `me`, has not seen who else was fenced lately. So it counts a death, from now on.
+    pub(crate) fn end_transit(&self, me: NodeId) {
+        if self.is_in_transit.take() {
+            self.note_death(me);
+            // That is no later death for the files that were found closed meanwhile.
+            self.closed_at.borrow_mut().retain(|_, at| at.is_none());
+        }
+    }
+
+    fn note_death(&self, node: NodeId) {
         self.deaths.borrow_mut().push((node, now()));
     }
 

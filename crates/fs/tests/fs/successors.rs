@@ -140,6 +140,21 @@ fn they_outlive_an_upgrade_of_the_node_that_spares_them() {
 }
 
 #[test]
+fn they_outlive_a_takeover_of_that_node_during_which_it_sweeps() {
+    on_volume(256 * MIB, async |rig| {
+        let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;
+        rig.kill(&other);
+        let heir = rig.mount_with(rejoining(true)).await;
+        sleep(10 * SECOND).await;
+        heir.run(async |fs| fs.reopened()).await;
+        sleep(15 * SECOND).await;
+        for file in files {
+            open(&heir, file).await.unwrap();
+        }
+    });
+}
+
+#[test]
 fn they_outlive_a_restart_of_the_node_that_spares_them() {
     known_bug("a-new-process-forgot-whom-it-spared-for", "Stale", || {
         on_volume(256 * MIB, async |rig| {
