@@ -27,6 +27,26 @@ pub(super) enum Reason {
     Walk,
 }
 
+/// Repeats a `read` that no sum vouches for until it gives the same twice, so that a fault on the way never gets a sum.
+pub(super) async fn read_until_agreed(
+    mapping: Mapping,
+    read: impl AsyncFn() -> Result<Bytes>,
+) -> Result<Bytes> {
+    let mut seen = Vec::new();
+    for _ in 0..READS_MAX {
+        let bytes = read().await?;
+        if seen.contains(&bytes) {
+            return Ok(bytes);
+        }
+        seen.push(bytes);
+    }
+    tracing::error!(
+        "block {} of the disk reads differently each time; see to the disk and its paths",
+        mapping.extent.start
+    );
+    Err(Error::BadSum { offset: mapping.index * BLOCK })
+}
+
 impl Fs {
     /// What the disk has for a written `mapping`. That is the file's if its lock has stayed and is not void.
     ///

@@ -234,6 +234,27 @@ fn a_bit_that_flips_on_the_way_costs_only_another_read() {
 }
 
 #[test]
+fn nor_does_a_punch_store_such_a_bit() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        let (node, other) = (rig.mount().await, rig.mount().await);
+        let file = node.run(async |fs| put(fs, fs.root(), "frame", &noise(1, MIB)).await.unwrap()).await;
+        rig.disk.set_faults(Faults { flip_rate: 0.1, ..Faults::default() });
+        let punch = node.run(async move |fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            for offset in (0..MIB).step_by(BLOCK as usize) {
+                fs.allocate(&handle, Allocate::Punch, offset, 100).await.unwrap();
+            }
+        });
+        punch.await;
+        rig.disk.set_faults(Faults::default());
+        assert!(rig.disk.counters().flipped_bits > 10);
+        let mut due = noise(1, MIB).to_vec();
+        due.chunks_mut(BLOCK as usize).for_each(|block| block[..100].fill(0));
+        assert!(other.run(async move |fs| contents(fs, file).await).await == due);
+    });
+}
+
+#[test]
 fn a_scrub_gives_sums_to_the_files_that_are_older_than_the_feature() {
     on_volume(VOLUME_BYTES, async |rig| {
         set_features(rig, Features::default());

@@ -8,6 +8,7 @@ use allmend_format::sums::Sums;
 use allmend_format::{Feature, FileId};
 use futures::future::try_join_all;
 
+use crate::data::blocks::read_until_agreed;
 use crate::data::{BLOCK, blocks_of};
 use crate::inode::txn::Edit;
 use crate::space::{Reservation, has_unfinished_work};
@@ -52,7 +53,8 @@ impl Fs {
             return Ok(Some(0));
         }
         let sum = async |mapping: &Mapping| {
-            let mut data = self.read_extent(mapping.extent).await?;
+            let mut data =
+                read_until_agreed(*mapping, async || self.read_extent(mapping.extent).await).await?;
             let last = data.split_off(data.len() - BLOCK as usize);
             Result::<_>::Ok([
                 self.start_summing(mapping.index, &data).await,
@@ -73,6 +75,6 @@ impl Fs {
         failpoint("fs.sums.before_filling").await;
         // As in `settle_sums_durably`.
         self.journal.durable(self.commit([edit]).await?).await?;
-        Ok(Some(mappings.iter().map(|mapping| mapping.extent.blocks).sum()))
+        Ok(Some(mappings.iter().map(|mapping| 2 * mapping.extent.blocks).sum()))
     }
 }
