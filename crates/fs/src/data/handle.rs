@@ -226,8 +226,7 @@ impl Fs {
     pub fn expect_not_stopped(&self) -> Result<()> {
         self.expect_unfenced()?;
         // The calls that a failed journal wakes may run before the task that stops the node for it.
-        let is_stopped = self.journal.has_failed() || self.cluster.why_stopped().is_some();
-        if is_stopped { Err(Error::Stopped) } else { Ok(()) }
+        if self.journal.has_failed() { Err(Error::Stopped) } else { Ok(()) }
     }
 
     /// Opens the file that is `locked`.

@@ -75,7 +75,12 @@ impl Volume {
 
     /// Fails once the fence has cost this node a buffer. Its files then lack writes that have returned, and it
     /// may be a moment before the cluster's layer hears of the fence and stops the node.
+    /// It fails after that too, since the stop drops a handoff along with the buffer that it was writing back.
     pub(crate) fn expect_unfenced(&self) -> Result<()> {
-        if self.met_fence.get() { Err(Error::Stopped) } else { Ok(()) }
+        if self.met_fence.get() || self.cluster.why_stopped().is_some() {
+            Err(Error::Stopped)
+        } else {
+            Ok(())
+        }
     }
 }

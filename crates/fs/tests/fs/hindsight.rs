@@ -116,9 +116,19 @@ fn a_node_counts_as_stopped_as_soon_as_a_commit_has_failed() {
 
 #[test]
 fn a_read_that_waited_for_a_fenced_write_back_does_not_find_the_file_empty() {
+    read_behind_a_doomed_write_back(None);
+}
+
+#[test]
+fn nor_does_it_if_the_node_stops_before_that_write_back_has_failed() {
+    read_behind_a_doomed_write_back(Some(ms(60_000)));
+}
+
+fn read_behind_a_doomed_write_back(delay: Option<Duration>) {
     on_volume(256 * MIB, async |rig| {
         let (writer, survivor) = (rig.mount().await, rig.mount().await);
         let handle = writer.run(buffer_a_write).await;
+        let _slow = delay.map(|delay| Trap::set("fs.write_back.before_data", Fault::Delay(delay)));
         let file = handle.file();
         sim::cut(writer.host, rig.disk.host());
         // The writer's lock is lowered for this one, which starts a write-back that cannot end.
