@@ -14,6 +14,7 @@ use allmend_format::item::NAME_BYTES_MAX;
 use allmend_format::quota::QuotaId;
 use allmend_format::trash::{Record, Stamp};
 use allmend_locks::Mode;
+use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::bins::unless_damaged;
@@ -26,6 +27,9 @@ use crate::{
 /// How many records are read at a time, and how many directories are looked at side by side.
 const PAGE_RECORDS: usize = 1024;
 const WIDTH: usize = 32;
+
+/// Their pages take about 25 MiB.
+const BINS_AT_ONCE: usize = 128;
 
 /// How many records a node's jobs may have in memory together. Any user can start one, and each takes about 200 bytes.
 const RECORDS_IN_JOBS_MAX: usize = 4_000_000;
@@ -199,16 +203,22 @@ impl Search<'_> {
         &mut self,
         mut take: impl AsyncFnMut(&mut Self, Vec<Record>) -> Result<()>,
     ) -> Result<()> {
-        for (_, bin) in self.fs.bins().await? {
-            for tree in Vec::from_iter(self.finds.trees.keys().copied()) {
-                let mut from = Some(Stamp::default().key(tree));
-                while let Some(key) = from {
-                    interrupt::between_steps().await?;
-                    let page =
-                        unless_damaged(self.fs.records(bin, key..=Stamp::MAX.key(tree), PAGE_RECORDS).await)?;
-                    from = page.get(PAGE_RECORDS - 1).map(|last| last.key + 1);
-                    take(self, page).await?;
-                }
+        let (fs, mut unread) = (self.fs, Vec::new());
+        for (_, bin) in fs.bins().await? {
+            unread.extend(
+                self.finds.trees.keys().map(|&tree| (bin, Stamp::default().key(tree)..=Stamp::MAX.key(tree))),
+            );
+        }
+        // Each bin's lock may be with another silent node, so the waits must not add up.
+        while !unread.is_empty() {
+            let parts = Vec::from_iter(unread.drain(..unread.len().min(BINS_AT_ONCE)));
+            let pages =
+                join_all(parts.iter().map(|(bin, keys)| fs.records(*bin, keys.clone(), PAGE_RECORDS))).await;
+            for ((bin, keys), page) in parts.into_iter().zip(pages) {
+                interrupt::between_steps().await?;
+                let page = unless_damaged(page)?;
+                unread.extend(page.get(PAGE_RECORDS - 1).map(|last| (bin, last.key + 1..=*keys.end())));
+                take(self, page).await?;
             }
         }
         Ok(())
