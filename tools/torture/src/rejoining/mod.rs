@@ -241,8 +241,9 @@ impl Run<'_> {
     }
 
     /// Brings back the work of a job that has been cleared away, unless another's is being brought back.
+    /// Node 1 does that. On node 0 it would queue in the kernel, behind the clearing away of all nodes' jobs.
     fn undelete(&self, job: &Job) -> Result<()> {
-        let (Ok(mut undeleted), root) = (self.undeleted.try_lock(), self.root(0)) else { return Ok(()) };
+        let (Ok(mut undeleted), root) = (self.undeleted.try_lock(), self.root(1)) else { return Ok(()) };
         job.work(&root).try_for_each(|path| self.administer(&["trash", "restore"], &path))?;
         if let Some(path) = job.loss(&root) {
             bail!("{} did not come back from the trash as it was", path.display());
