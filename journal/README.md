@@ -129,9 +129,10 @@ One file for each: the problem, the options with their figures, and the wrong gu
 
 ## Checks
 
-- [speeds](checks/speeds-up-to-4eb8f01.md): every benchmark up to `4eb8f01`, with MooseFS, CephFS and GlusterFS, and [a plot of two kills](checks/plots/kills.svg).
+- [speeds](checks/speeds-up-to-4eb8f01.md): every benchmark up to `4eb8f01`, with MooseFS, CephFS and GlusterFS, and [a plot of two kills](checks/plots/kills-60a6696.svg).
 - [speeds with caches](checks/speeds-with-caches.md): trusted names and the node's cache beside `4eb8f01` and MooseFS, and a series that a busy host spoiled.
 - [speeds with shared directories](checks/speeds-with-shared-directories.md): nine loads beside `4eb8f01` and MooseFS, a trash's cost, and the waits when nodes die.
+- [speeds at da52e03c](checks/speeds-at-da52e03c.md): every load beside `4eb8f01`, the baseline and MooseFS, the tuned build, what each feature costs, and [a plot of kills](checks/plots/kills.svg).
 - [scale](checks/scale-up-to-4eb8f01.md): 16 machines, 512 nodes, ten million files and an aged volume, and [a plot of the faults](checks/plots/scale-faults.svg).
 - [torture](checks/torture-up-to-4eb8f01.md): every long run, and each change to the checker.
 - [torture-after-4eb8f01](checks/torture-after-4eb8f01.md): the long runs since, and an hour that failed by two calls.

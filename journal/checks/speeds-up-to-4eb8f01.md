@@ -83,7 +83,7 @@ depends much on the host: `ab92d23` made 70,000 to 86,000 on another. `farm --wa
 
 **Three tasks have become slower** than on `ab92d23`: the second imports take three times as long, `rsync -a` a quarter longer, and untar a tenth.
 
-![Two nodes killed every 10 s](plots/kills.svg)
+![Two nodes killed every 10 s](plots/kills-60a6696.svg)
 
 That is one run of `60a6696`: a longest wait of 0.73 s, 59 ms for untouched files, and p99s of 6.9 and 9.0 ms. It is drawn from a timeline that was rounded to
 800 operations a second, and to 12% in the waits.
