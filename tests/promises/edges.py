@@ -80,6 +80,11 @@ class Edges(InTurn):
         self.observe("X9", not shown, "the metrics name a directory", shown=shown[:2])
 
 
+def serving(node):
+    """The pid of a supervisor's living node. A dead one may not be reaped before the next takeover."""
+    return next(pid for pid in node.children() if "State:\tZ" not in open(f"/proc/{pid}/status").read())
+
+
 class Heirs(InTurn, Rejoin):
     """A job keeps an unlinked file through a fence of its node, also while a third node mounts afresh. Another keeps a lock through upgrades."""
     loads, CASES = "frames,cells", [["unlinked", False], ["locked"], ["unlinked", True]]
@@ -90,7 +95,7 @@ class Heirs(InTurn, Rejoin):
         run, job, count, slot = self.run, Stepped(self.run), len(self.mounts(a)), self.slot(a)
         self.must(b, f"seq 9999 > {name}"), job.ask("keep_open", f"{a.path}/{name}"), self.must(b, f"rm {name}")
         with self.fault("long-pause", a):
-            os.kill(pid := a.children()[0], signal.SIGSTOP)
+            os.kill(pid := serving(a), signal.SIGSTOP)
             if not wait_for(30, lambda: any(s["slot"] == slot["slot"] and s["generation"] > slot["generation"] for s in run.slots())): raise NotSet("no fence")
             if does_a_third_mount: run.strike("restart", next(it for it in run.nodes if it not in (a, b)))
             time.sleep(5), os.kill(pid, signal.SIGCONT), wait_for(45, lambda: len(self.mounts(a)) > count)
@@ -112,7 +117,7 @@ class Prompt(InTurn, Rejoin):
     loads, CASES = "frames", [("kill", 0.5), ("long-pause", 0.5), ("power-cut", 0.5), ("long-cut", 1)]
 
     def act(self, a, b, name, kind, seconds):
-        count, pid, job = len(self.mounts(a)), a.children()[0], Stepped(self.run)
+        count, pid, job = len(self.mounts(a)), serving(a), Stepped(self.run)
         self.must(b, f"touch {name}"), job.ask("keep_open", f"{b.path}/{name}"), self.must(a, f"setsid -w sh -c 'printf frame > {name}'")
         with self.fault(kind, a):
             if kind.endswith("cut"): a.cut(*["0.0.0.0/0"] * (kind == "power-cut") or [it.address for it in self.run.nodes if it is not a])
