@@ -158,13 +158,12 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Open, wholly or in part
 
-- [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
 [docs/known-issues.md](../docs/known-issues.md) says what is left of each.
 
+- [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
 - [A call waited half a second for an absence that had ended](bugs/a-made-name-was-waited-out-as-absent.md)
 - [Two tests fail on Linux 6.18](bugs/two-tests-fail-on-linux-6-18.md)
 - [On Linux 6.18, io_uring read the same bytes again and again](bugs/a-ring-read-on-from-its-start.md)
-- [A change showed on another node before it showed on its own](bugs/a-change-showed-elsewhere-before-at-home.md)
 - [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
 - [A disk that was put back to a snapshot under a live node was destroyed](bugs/a-disk-was-put-back-under-a-live-node.md)
@@ -176,7 +175,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An O_PATH descriptor does not keep a file that another node removes](bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bugs/a-rename-between-two-links-can-be-refused.md)
-- [A fenced node answered `statfs`](bugs/a-fenced-node-answered-statfs.md)
 - [A dead mount calls file handles stale](bugs/a-dead-mount-calls-handles-stale.md)
 - [A node's new process forgot for whom it was sparing deleted files](bugs/a-new-process-forgot-whom-it-spared-for.md)
 - [A program that another node has renamed keeps its old path in `/proc`](bugs/a-renamed-program-keeps-its-old-path.md)
@@ -196,7 +194,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [One unwritable sector locked the volume for good](bugs/an-unwritable-sector-locked-the-volume.md)
 - [`RWF_APPEND` overwrote another node's appends, or left a hole](bugs/append-by-flag-overwrote-appends.md)
 - [An append went by the size from before another node's truncate](bugs/append-went-by-an-old-size.md)
-- [A file handle was stale though its file existed](bugs/file-handles-do-not-last.md)
 - [Truncates through two names stopped a mapped file for ten seconds, and brought old bytes back](bugs/fill-waits-for-a-truncate-that-waits-for-it.md)
 - [getcwd on a paused node shows a moved directory's old path](bugs/getcwd-on-a-paused-node-shows-the-old-path.md)
 - [A killed program's extension reached mappings and `splice` late](bugs/killed-extension-is-announced-late.md)
@@ -233,6 +230,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A successor that was fenced while it took over did not end](bugs/a-fenced-successor-did-not-end.md)
 - [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)
 - [For a minute after a fence, deleting made no room under a quota](bugs/a-quota-stayed-full-after-a-fence.md)
+- [A change showed on another node before it showed on its own](bugs/a-change-showed-elsewhere-before-at-home.md)
+- [A fenced node answered `statfs`](bugs/a-fenced-node-answered-statfs.md)
+- [A file handle was stale though its file existed](bugs/file-handles-do-not-last.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bugs/a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bugs/a-burst-outruns-the-reserve.md)
 - [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)

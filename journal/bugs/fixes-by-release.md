@@ -4,6 +4,8 @@ Each bug has [a file of its own](../README.md#bugs). [CHANGELOG.md](../../CHANGE
 
 ## Since `4eb8f01`
 
+This is the release 0.2.0.
+
 **To upgrade:** restart one node at a time with the new release, and then run `allmend features enable URL all`. Until then you can go back,
 and the fixes that name a feature are not in effect. A new volume has all features, so `4eb8f01` cannot open it.
 
@@ -63,6 +65,32 @@ A silent or dead node's kernel:
 - On a disk that took over 0.5 s, mappings could show old bytes. Now no page is read in without a lease. Enable `stated-leases`, which lengthens the lease on such a disk: without it, page faults wait until the disk is faster.
 - On a paused node, `sendfile`, `splice` and asynchronous reads found a file's old end. They now wait, if the node has `CAP_SYS_ADMIN`. After `umount -f`, every read fails with `EPERM`, where `read` gave `ENOTCONN`.
 - A `SEEK_END` that got no processor for 10 s while its node was killed returned 2^62.
+
+Fences, stops and leaving:
+
+- [An `unlink` or `mkdir` succeeded though its commit had failed](unlink-succeeded-though-its-commit-failed.md), as its node learned of a fence.
+- In that instant [a read could give zeros](a-stopped-node-read-around-its-own-write.md) for its own node's write. It now fails.
+- [A node that woke fenced answered `statfs`](a-fenced-node-answered-statfs.md). `df` now waits while the disk is away.
+- Calls hung for good on [a fenced node that could not reach the disk](a-fenced-node-could-not-hear-of-its-fence.md).
+- [A leaving node never finished unregistering](a-leaving-node-did-not-unregister.md) if one path was dead and the other in standby, or if its last became unavailable.
+
+Other calls:
+
+- A `chown` or `rename` that was under way [showed on another node before it showed on its own](a-change-showed-elsewhere-before-at-home.md). Each recall now costs a `GETATTR`.
+- [A file handle was stale though its file existed](file-handles-do-not-last.md). The fix makes the first lookups of [tens of thousands of links to one file](../checks/a-new-user-at-da52e03c.md#many-links-of-one-file) slow.
+- On Linux 6.18, [io_uring read the same bytes again and again](a-ring-read-on-from-its-start.md) across a file's end.
+
+In features that are new in this release:
+
+- [A punch stored a garbled read, and gave it a checksum](a-punch-stored-a-garbled-read.md). A punch now reads its edges twice, and so does a scrub the blocks that it gives sums to.
+- With `--rejoin`, a deleted file that a job had open gave `ESTALE` if [the node that was sparing it was upgraded or replaced](a-new-process-forgot-whom-it-spared-for.md). It still can if that node is mounted afresh.
+- A mount hung if [its successor was fenced while it took over](a-fenced-successor-did-not-end.md). [An upgrade could stand for 10 s](a-hand-over-stood-for-ten-seconds.md), and was then refused.
+- [A barred job's read said `EPERM`](a-barred-jobs-read-said-eperm.md) for `EIO`. For a minute after a fence, [deleting made no room under a quota](a-quota-stayed-full-after-a-fence.md).
+- [A call waited half a second](a-made-name-was-waited-out-as-absent.md) after its own node had made a name that the kernel had taken for absent.
+- [A restore from the trash never ended while nodes kept dying](a-restore-waited-for-the-deaths-to-end.md). Searches on different nodes now take turns.
+- `trash restore --to DIR/` made a file of that name. `top` counted the bytes that reads asked for, and not those that they got.
+- [Many mounts on one machine started slowly](../decisions/crowds.md), since each looked at every loop device in use.
+- Two new files of one node [set off a prefetch](../decisions/fresh-files.md#what-it-costs-farm) of another node's old ones. One long wait ended the polling for a lone caller, which [slowed small writes](../decisions/slow-writes.md).
 
 ## Since `548bb41`
 

@@ -92,7 +92,7 @@ The kernel's hash of inodes drops most of those bits, so the names share a few c
 
 It seems to slow the whole machine, whose table of inodes has one lock. The first and last rows were first run beside the second, and then took up to 14 s for 10,000.
 
-The time-out on `fe948e63` came just before the code was frozen, and was overlooked: the list of verdicts had been read before its last line was there.
+The time-out on `fe948e63` came just before the release, and was overlooked: the list of verdicts had been read before its last line was there.
 
 ## Not run
 
