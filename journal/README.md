@@ -20,7 +20,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [after-a-fault](decisions/after-a-fault.md): where the waits go, a successor's first seconds, and why jobs are still barred.
 - [early-fences](decisions/early-fences.md): a node that will rejoin states a short patience and lease, and more when it is late.
 - [crowds](decisions/crowds.md): a thousand nodes: unrest, witnesses, a clerk, one reset for all, 2,048 slots, and the drills on real processes.
-- [many-machines](decisions/many-machines.md): the question that one machine cannot answer, and how it is to be put.
+- [many-machines](decisions/many-machines.md): up to 1,024 nodes on 64 machines, and what stops the rate from growing.
 - [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.
 - [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [choosing-paths](decisions/choosing-paths.md): two paths in use, and spares that stay logged in.
@@ -216,6 +216,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [The kernel refuses a rename for two files that never existed together](bugs/the-kernel-refuses-a-rename-by-two-lookups.md)
 - [The parent of a moved directory can be out of reach](bugs/the-parent-of-a-moved-directory-is-out-of-reach.md)
 - [The simulated kernel failed about one seed in 4,000](bugs/the-simulated-kernel-still-fails-some-seeds.md)
+- [A polled directory jams on a slow network](bugs/a-polled-directory-jams-on-a-slow-network.md)
 - [Three dead keepers hold up locks that they never held](bugs/three-dead-keepers-stall-untouched-locks.md)
 - [`torture` saw a recovery 31 s after it had ended](bugs/torture-saw-a-recovery-late.md)
 - [A write that was on the wire lands after the fence, if the reservation goes too](bugs/write-on-the-wire-outlives-the-fence.md)

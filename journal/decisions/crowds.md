@@ -81,6 +81,33 @@ That showed no gain. What else differs is that 64 successors start at that very 
 
 Made cheaper by reading, for each node: a tick looks only at links that are not at rest; the keepers are not worked out again for a view that changes none; two views are compared in one pass; joins and leaves are written in batches.
 
+### The third set
+
+The search for a loop device now draws each number from a quarter more than the last, whether it found the last in use or lost a race for it. The search alone, copied into a script that 1,024 processes ran at once on 12 busy cores, three times each:
+
+| | Looks at `/sys` | Time |
+|---|--:|--:|
+| before | 450,000 to 530,000 | 1.7 to 2.5 s |
+| now | 25,000 | 0.6 to 0.8 s |
+
+Whole starts on those cores showed no gain, since they waited for processors. 512 nodes took 8.0 and 11.0 s before, and 11.3 to 11.7 s after. With slow heartbeats, 1,024 took 26 s before and 38 s after; with the usual ones 64 s before, and 35 s and over 70 s after.
+On 32 free cores the gain is plain. These are the drills of `da52e03c`:
+
+| | Aim | Each run |
+|---|--:|---|
+| all have mounted, s | 30 | 8.9, 5.7 |
+| each has written after a blackout, s | 30 | 11.5, 12.9 |
+| 64 killed: their files; untouched files, s | 1; 0.15 | 2.57, 3.13; 2.68, 2.51, with 28 and 86 false alarms |
+| 64 paused, the same | 1; 0.15 | 0.63, 0.72; 0.068, 0.081 |
+| `half`: back after, s | 120 | 23, 30. The longest waits were 14 and 28 s. |
+| `costs`: messages; disk commands | 8.7; 1.67 | 6.8, 7.1; 1.86, 1.91, at the full rate |
+| wrong answers, hung calls, healthy nodes fenced | 0 | 0 |
+
+**The second run never ended.** After its last drill, while all nodes were leaving or in `fsck`, the machine was saturated for eight minutes, and the run was killed. There are no logs of that. In the first, `fsck` was clean.
+
+**Telling a view only to the petitioners is not what makes a kill slow,** as far as the simulator can say. In three seeds, 64 killed nodes of 1,024 were gone after 0.8, 1.3 and 1.4 s, and after 1.0, 1.1 and 2.0 s when every connected node was told.
+With successors that start at once, all were back after 0.9 to 1.3 s either way. Real processes were not compared.
+
 ### A fourth loop
 
 At 8 operations a second for each of 1,024 cold nodes, `farm` collapsed: 4,500 a second of 8,192, a p99 of 17 s, and 27.8 messages for an operation against 4.9 at 64 nodes.
@@ -97,6 +124,7 @@ The second row is from a busier moment, so it shows only that those two changes 
 In the third row 64 nodes took 7.0 messages. The calls still waited for seconds, as they must in an overload.
 
 **At 1,024 it is not cured.** Even at 3 operations a second for each node, two loads that had begun just after a blackout collapsed, with 87 and 305 false alarms. A third did not, but was cut off before its comparison.
+Those of the third set did not either, and both [on separate machines](many-machines.md#1024-nodes) did.
 
 ## Suspicion
 
@@ -135,10 +163,9 @@ The default stays 256 slots, since every mount reads every control sector. Journ
 
 ## What is left
 
-- Most [aims for 1,024 real processes](#the-drills) are missed. A cold load collapses there, and whether its hung calls were only late is not known.
+- [With 1,024 real processes](#the-third-set), a killed rack costs three times its aim, and untouched files wait as long. An operation takes 1.7 times the disk commands that it takes among 64.
+- On a disk that cannot keep up, a cold load [collapses, and healthy nodes can be fenced](many-machines.md#1024-nodes).
 - The keepers of the top directories serve every cold node, and are sometimes suspected for it. Each such view makes all ask again.
 - Nodes that cannot rejoin still cost a view each to be declared void, so 64 of 1,024 take 4 s. The clerk cannot write those: each must be the very next view after its mark.
 - Heartbeats in the lobby hide each other when a thousand nodes share its 224 sectors. A fencer there counts as alive if anybody beats in its sector.
 - With one cut link in a large cluster, the judge sees only that link, and may evict the sounder end.
-
-The commit "Find a free loop device without looking at every one in use" has a search that should mend the slow start. It has never run, so it was reverted.

@@ -1,0 +1,45 @@
+# A polled directory jams on a slow network
+
+**Open.** No answer is wrong. The cause is known for a directory that is listed while it changes, and not for one that is only changed.
+
+[On 16 machines](../decisions/many-machines.md), 64 warm nodes ran `farm` at 40,000 operations a second, with round trips of 3 to 6 ms. After 12 s the hottest `frames/` fell from 200 creates and renames a second to about 60.
+Its calls waited for up to 18.5 s on every machine, while the other directories went on. The rate came back by itself after 14 s. No lock was waited for long enough to be logged. A machine's power was cut in that run, but 3 s after the jam had begun.
+
+## The cause
+
+An owner commits another node's update only if its caller [is known to have been waiting](../decisions/publishing.md#confirmations) since the name was last read. A listing reads every name, so the owner asks for a confirmation, and holds listings back meanwhile.
+That *hush* lasts 20 ms at most (`HUSH_MAX`). An update that is overtaken a third time is confirmed **with the directory locked.**
+
+Each of those adds a round trip to the wait of everything in the directory's queue. Once a confirmation and that queue take over 20 ms, the hush ends too soon, so every update is overtaken, so every update adds to the queue.
+The directory then makes one change in a round trip for as long as more are asked for. On one machine a round trip is too short for that.
+
+## The trials
+
+One shot alone, at the rate of the hottest: `--scale 0.005 --rate 7000 -d 25s`. Round trips were lengthened to 10 ms, and the disk stalled once for 0.6 s. The build was `da52e03c` with these limits made settable. One run each.
+
+| | Updates confirmed under the lock | p99 | Longest wait |
+|---|--:|--:|--:|
+| As it is | 2,716 | 14.8 s | 25.8 s |
+| An update's term is 10 s, not 400 ms | 2,813 | 14.2 s | 28.6 s |
+| Nothing counts as overtaken, which is unsafe and only shows the floor | 28 | 0.35 s | 1.3 s |
+| **The hush may last 200 ms** | 41 | 0.40 s | 2.2 s |
+
+The first two jammed from the start, and needed no stall. With the longer hush, 128 warm nodes flat out made **72,800 operations a second instead of 44,100,** and the longest wait fell from 5.1 to 0.7 s.
+
+Three wrong guesses came first:
+
+- **The directory was simply at its limit.** One shot alone, with only 128 jobs, carried 37,000 operations a second, five times that load.
+- **It had lost its owner, and [passed its lock around](../decisions/hot-directory-queue.md) again.** Owners were made no more often than in a run without a jam.
+- **Updates had outlived their term,** since the jam began just as waits passed 400 ms. Only 48 of the 2,716 had.
+
+## What to do
+
+The longer hush is not in the code. An asker that falls silent would hold up listings for 200 ms instead of 20, and no test of faults has been run with it. Its bound should follow the time that confirmations have lately taken.
+That would put the jam further off. To rule it out, an owner that must confirm under the lock should confirm all waiting updates side by side, as a convoy does for renames.
+
+## A second jam
+
+With 256 cold nodes and an overloaded disk, 30 to 50 ms away, the hottest `scratch/` jammed in both runs. A create waited for 29.4 and 30.1 s. Nobody lists that directory, so the hush is hardly the cause.
+In each run one node, evidently its owner, logged hundreds of waits "for this node itself". Where that log was read they came 27 ms apart, about one trip to the disk.
+
+So something slow is done under the lock for each request. It may be `may_serve`, which reads the view there when heartbeats are late, or the confirmation of forwarded calls. Neither has been tested.
