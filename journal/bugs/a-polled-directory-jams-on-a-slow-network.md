@@ -39,7 +39,7 @@ That would put the jam further off. To rule it out, an owner that must confirm u
 
 ## A second jam
 
-With 256 cold nodes and an overloaded disk, 30 to 50 ms away, the hottest `scratch/` jammed in both runs. A create waited for 29.4 and 30.1 s. Nobody lists that directory, so the hush is hardly the cause.
+With 256 cold nodes and an overloaded disk, 30 to 50 ms away, the hottest `scratch/` jammed in both runs. A create waited for 29.4 and 30.1 s. Nobody lists that directory, and the longer hush was not tried there.
 In each run one node, evidently its owner, logged hundreds of waits "for this node itself". Where that log was read they came 27 ms apart, about one trip to the disk.
 
 So something slow is done under the lock for each request. It may be `may_serve`, which reads the view there when heartbeats are late, or the confirmation of forwarded calls. Neither has been tested.

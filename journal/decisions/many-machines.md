@@ -50,7 +50,7 @@ The network is a tunnel that runs on those cores. An idle read of 4 KiB took 1.4
 |---|--:|--:|--:|
 | The first, which lost 41% of its time and was replaced after one run | 243 | 324 | 39,000 |
 | The second | 299 | 545 | 89,000 |
-| The second, 35 minutes later | 369 | 585 | 76,000 |
+| The second, 35 minutes later | 368 | 585 | 76,000 |
 
 `farm` got far fewer commands through. Three runs, of 128 and 256 nodes and with very different bytes, stood at 33,000 to 35,000. In those even the kernel on the disk's machine took 17 to 51 ms to answer, and another machine's 4.
 The disk's process used 1.2 of its 8 cores, and the tunnel's nearly one. So the queue is in the link. Presumably many shallow sessions need more packets for a command than a few deep ones.
@@ -122,6 +122,6 @@ When all left at once, 317 nodes of the first run were suspected 2,912 times bec
 | Guess | Found |
 |---|---|
 | The disk's link, at 500 MB/s | The link, but by its commands. It was full at 293 MB/s, and at 163. |
-| The hottest directory's owner, at 200,000 and a full core | That directory, at 40,000. No node ever used over 0.41 of a core. It waits for round trips. |
+| The hottest directory's owner, at 200,000 and a full core | That directory, at 40,000. No node ever used half a core. It waits for round trips. |
 | The keepers of the top directories | Not seen up to 256 nodes. At 1,024 the disk hid it. |
 | The disk's cores | It never used over 1.5. |
