@@ -162,7 +162,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 - [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
 - [A call waited half a second for an absence that had ended](bugs/a-made-name-was-waited-out-as-absent.md)
-- [Two tests fail on Linux 6.18](bugs/two-tests-fail-on-linux-6-18.md)
 - [On Linux 6.18, io_uring read the same bytes again and again](bugs/a-ring-read-on-from-its-start.md)
 - [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
@@ -234,6 +233,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A change showed on another node before it showed on its own](bugs/a-change-showed-elsewhere-before-at-home.md)
 - [A fenced node answered `statfs`](bugs/a-fenced-node-answered-statfs.md)
 - [A file handle was stale though its file existed](bugs/file-handles-do-not-last.md)
+- [Two tests fail on Linux 6.18](bugs/two-tests-fail-on-linux-6-18.md)
 - [A burst of writes kept a node's heartbeat from a flaky disk](bugs/a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bugs/a-burst-outruns-the-reserve.md)
 - [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)
