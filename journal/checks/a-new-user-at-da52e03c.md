@@ -48,7 +48,7 @@ Enabling was refused while one old node was left, and named it. Afterwards `4eb8
 
 **The failure was the check's mistake.** A file was empty whose writer had been between `open` and the return of `close` at the kill. The check allowed only all of it or no file, which nothing promises.
 It now demands of an unconfirmed write that each byte is the old or the new one, and the size between the two. That is looser for new files. It is stricter for overwrites, where the first had allowed anything.
-Every unconfirmed file that it has met was wholly old or wholly new. Nobody else has read this change. The script is not in the project.
+Every unconfirmed file that it has met was wholly old or wholly new. A second reader accepted the change, though it is looser for new files than it need be. The script is not in the project.
 
 ## The reproducers of earlier bugs
 
