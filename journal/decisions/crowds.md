@@ -95,15 +95,21 @@ On 32 free cores the gain is plain. These are the drills of `da52e03c`:
 
 | | Aim | Each run |
 |---|--:|---|
-| all have mounted, s | 30 | 8.9, 5.7 |
-| each has written after a blackout, s | 30 | 11.5, 12.9 |
-| 64 killed: their files; untouched files, s | 1; 0.15 | 2.57, 3.13; 2.68, 2.51, with 28 and 86 false alarms |
-| 64 paused, the same | 1; 0.15 | 0.63, 0.72; 0.068, 0.081 |
-| `half`: back after, s | 120 | 23, 30. The longest waits were 14 and 28 s. |
-| `costs`: messages; disk commands | 8.7; 1.67 | 6.8, 7.1; 1.86, 1.91, at the full rate |
-| wrong answers, hung calls, healthy nodes fenced | 0 | 0 |
+| all have mounted, s | 30 | 8.9, 5.7, 6.3, 6.1 |
+| each has written after a blackout, s | 30 | 11.5, 12.9, 11.0, 10.7 |
+| 64 killed: their files; untouched files, s | 1; 0.15 | 2.57, 3.13, 1.16, 1.97; 2.68, 2.51, 0.68, 1.89, with 28, 86, 0 and 14 false alarms |
+| 64 paused, the same | 1; 0.15 | 0.63, 0.72, 0.63, 0.67; 0.068, 0.081, 0.066, 0.070 |
+| `half`: back after, s | 120 | 23, 30, 21, 21. The longest waits were 14, 28, 15 and 14 s, with 60, 208, 73 and 66 false alarms. |
+| `costs`: messages; disk commands | 8.7; 1.67 | 6.8, 7.1, 6.8, 6.8; 1.86, 1.91, 1.91, 1.87, at the full rate |
+| wrong answers, hung calls | 0 | 0 |
+| healthy nodes fenced | 0 | 0, 0, 0, **1** |
 
-**The second run never ended.** After its last drill, while all nodes were leaving or in `fsck`, the machine was saturated for eight minutes, and the run was killed. There are no logs of that. In the first, `fsck` was clean.
+The host withheld 2% of the cores from the first two runs, and up to a quarter in their worst two seconds. From the others it withheld next to nothing. `fsck` was clean after the first and the third.
+
+**The second run never ended.** After its last drill, while all nodes were leaving or in `fsck`, the machine was saturated for eight minutes, and the run was killed. There are no logs of that.
+In the third that phase was watched. It took 13 s, with 400 threads ready to run, 294,000 sockets at its start, 8,232 suspicions of nodes whose ports refused connections, and 106 false alarms.
+
+**The fourth run failed: a healthy node was fenced,** 1.4 s into `half`. It was one of the 512 that had been told to leave. No call failed, and its successor joined. The cause was not traced, and the run ended without `fsck`.
 
 **Telling a view only to the petitioners is not what makes a kill slow,** as far as the simulator can say. In three seeds, 64 killed nodes of 1,024 were gone after 0.8, 1.3 and 1.4 s, and after 1.0, 1.1 and 2.0 s when every connected node was told.
 With successors that start at once, all were back after 0.9 to 1.3 s either way. Real processes were not compared.
