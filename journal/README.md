@@ -138,6 +138,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [torture-after-4eb8f01](checks/torture-after-4eb8f01.md): the long runs since, and an hour that failed by two calls.
 - [campaigns](checks/campaigns-up-to-4eb8f01.md): millions of the simulator's seeds, and what they found.
 - [promises taken back](checks/promises-taken-back-at-548bb41.md): where the documents once contradicted the promises.
+- [The long runs on `6c2263db`](checks/final-runs-6c2263db.md)
 - The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md), [a984afa](checks/promise-check-a984afa.md), [ae50688](checks/promise-check-ae50688.md), [b1045b87](checks/promise-check-b1045b87.md), [4544d186](checks/promise-check-4544d186.md), [da52e03c](checks/promise-check-da52e03c.md) and [6c2263db](checks/promise-check-6c2263db.md).
 - [the trash, flags and overlays](checks/trash-flags-and-overlays.md): a second reading of the changed tests, and three rights that the trash gave to strangers.
 - [mounts and names](checks/mounts-and-names-after-4eb8f01.md): a second reading of the changed tests, and real mounts beside those of `4eb8f01`.
@@ -160,6 +161,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 [docs/known-issues.md](../docs/known-issues.md) says what is left of each.
 
+- [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)
 - [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
 - [A call waited half a second for an absence that had ended](bugs/a-made-name-was-waited-out-as-absent.md)
 - [On Linux 6.18, io_uring read the same bytes again and again](bugs/a-ring-read-on-from-its-start.md)

@@ -5,7 +5,23 @@
 The code was first frozen at `da52e03c`. The checks of that found three wrong answers, in [a read](../bugs/a-stopped-node-read-around-its-own-write.md), [a punch](../bugs/a-punch-stored-a-garbled-read.md) and
 [a takeover](../bugs/a-new-process-forgot-whom-it-spared-for.md#the-same-again). `6c2263db` has their fixes, and one change to the trash's search.
 
-@@LONG@@
+## The hour failed, and the 18 minutes passed
+
+The machine did nothing else.
+
+| | The hour | The 18 minutes, with races and failovers |
+|---|---|---|
+| Broken | [A fenced node answered one unlock.](../bugs/a-fenced-node-answered-an-unlock.md) The other 53 promises held. | Nothing. |
+| Calls | 93,572,902 in 3,653 s | 27,192,555 in 1,128 s |
+| Calls a second, of 40,000 asked for | **23,850,** of which 13,630 topped up | **22,434,** of which 12,423 |
+| Node failures | 2,628 | 528 |
+| Longest recovery | 16.9 s | 19.7 s |
+| Longest wait, and on files that the dead never touched | 9.0 s; 0.55 s | 19.5 s; 1.59 s |
+| Oldest unclosed write that a crash took back | 0.38 s | 0.39 s |
+
+In the hour the cores were idle for 41% of the time, presumably during the faults. To make that up, the load would need about 68,000 calls a second in the rest.
+
+I had expected it to fail by the kernel's refusal of a `chmod`, as [the hour before](torture-after-4eb8f01.md) may have. That did not come.
 
 ## Ten minutes with rejoining, a quota, a trash and checksums: failed three times
 
