@@ -27,7 +27,7 @@ install -Dm644 packaging/sysctl.conf %{buildroot}/usr/lib/sysctl.d/60-allmend.co
 install -Dm644 packaging/modules.conf %{buildroot}/usr/lib/modules-load.d/allmend.conf
 install -Dm644 -t %{buildroot}/usr/share/allmend packaging/alerts.yml packaging/dashboard.json packaging/example.conf
 install -Dm644 -t %{buildroot}/usr/share/allmend/gateway packaging/gateway/*
-install -Dm755 -t %{buildroot}/usr/share/allmend packaging/prune-updatedb
+install -Dm755 -t %{buildroot}/usr/share/allmend packaging/prune-updatedb packaging/keep-trust
 install -Dm644 -t %{buildroot}/usr/share/doc/allmend docs/*.md SECURITY.md LICENSE
 install -Dm644 -t %{buildroot}/usr/share/man/man8 manual/man8/*
 install -Dm644 manual/allmend.bash %{buildroot}/usr/share/bash-completion/completions/allmend
@@ -36,6 +36,9 @@ install -Dm644 -t %{buildroot}/usr/share/zsh/site-functions manual/_allmend
 
 # Mounts are not restarted: that would take the files from running jobs. See "Upgrades" in operations.md.
 %post
+if [ "$1" -gt 1 ]; then
+    /usr/share/allmend/keep-trust
+fi
 if [ -d /run/systemd/system ]; then
     systemctl daemon-reload || true
     # As the next boot would, so that a value in /etc/sysctl.d wins over ours.

@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use crate::common::{Farm, Outcome, Setup, allmend, wait_until};
 
-const UNIT: &str = include_str!("../../packaging/allmend@.service");
-const PROGRAM: &str = env!("CARGO_BIN_EXE_allmend");
+pub(super) const UNIT: &str = include_str!("../../packaging/allmend@.service");
+pub(super) const PROGRAM: &str = env!("CARGO_BIN_EXE_allmend");
 
 /// A volume that nobody has mounted, and a directory for it.
-fn volume() -> (Farm, PathBuf) {
+pub(super) fn volume() -> (Farm, PathBuf) {
     let farm = Farm::new(0);
     let dir = farm.dir().join("mnt/0");
     fs::create_dir_all(&dir).unwrap();
@@ -21,7 +21,7 @@ fn volume() -> (Farm, PathBuf) {
 
 /// Runs the real `mount` on an fstab with these options, and then `script`, in a mount namespace
 /// that has the helper in `/sbin`.
-fn mount_from_fstab(farm: &Farm, url: &str, options: &str, script: &str) -> Outcome {
+pub(super) fn mount_from_fstab(farm: &Farm, url: &str, options: &str, script: &str) -> Outcome {
     let dir = farm.dir().display();
     let line =
         format!("{url} {dir}/mnt/0 allmend _netdev,x-systemd.x=1,log={dir}/log/helper,{options} 0 0\n");
@@ -183,7 +183,7 @@ fn a_remount_changes_the_flags_that_it_names_and_leaves_the_node_running() {
             remount ,rw,noexec; flags rw,nodev,noexec,noatime
             mount --fstab empty -o remount,nosuid "$PWD/mnt/0"; flags rw,nosuid,nodev,noexec,noatime
             refused "not an option" remount ,colour=red
-            remount ,allow-suid,exec,cache-size=1G 2>said; flags rw,nodev,noatime
+            remount ,suid,allow-suid,exec,cache-size=1G 2>said; flags rw,nodev,noatime
             grep "does not change.*cache-size=1G" said
             echo pixels >mnt/0/frame
         done

@@ -16,4 +16,5 @@ mod torture;
 mod trash;
 mod unmounting;
 mod watching;
+mod ways_to_mount;
 mod wrong_disk;

@@ -9,7 +9,7 @@ use std::sync::mpsc::{Sender, channel};
 use std::sync::{Arc, LazyLock, Mutex};
 use std::time::Duration;
 
-use allmend_rig::{Launcher, end_with_this_thread};
+use allmend_rig::{Launcher, TRUST_LOCAL_USERS, end_with_this_thread};
 pub use rustix::process::Signal;
 use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
@@ -44,6 +44,9 @@ impl Launcher for FarmLauncher {
     fn start(&self, mut command: Command, log: &Path) -> anyhow::Result<allmend_rig::Process> {
         let neighbour = self.network.as_ref().map_or(std::process::id(), |keeper| keeper.pid());
         let log = log.to_owned();
+        if command.get_envs().all(|(name, _)| name != TRUST_LOCAL_USERS) {
+            command.env(TRUST_LOCAL_USERS, "true");
+        }
         let mut start = move || {
             move_into_link_name_space(File::open(format!("/proc/{neighbour}/ns/net"))?.as_fd(), None)?;
             if command.get_program() != TETHER {

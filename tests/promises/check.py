@@ -13,6 +13,7 @@ import argparse, glob, json, os, random, re, shutil, signal, subprocess, sys, th
 sys.dont_write_bytecode = True
 import aimed, edges, jobs, judge, keeping, lasting, scenes
 
+os.environ["ALLMEND_TRUST_LOCAL_USERS"] = "true"
 ALLMEND, HERE, URL = os.environ.get("ALLMEND", "allmend"), os.path.dirname(os.path.abspath(__file__)), "iscsi://10.9.0.1:3260,10.9.0.1:3261"
 now, between, wait_for = time.monotonic, random.uniform, scenes.wait_for
 NODE_FAULTS = ["kill", "restart", "pause", "long-pause", "power-cut", "cut", "long-cut", "pair-cut", "disk-cut"]

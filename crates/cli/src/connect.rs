@@ -100,6 +100,16 @@ impl DiskArgs {
         .await
     }
 
+    /// Whether the disk, to which a mount has just connected, lets a user log in who has no secret.
+    pub async fn admits_anyone(&self) -> anyhow::Result<bool> {
+        let options = self.warners_options()?;
+        // A login with two secrets asks for CHAP itself, and so does not show whether the disk insists on it.
+        if options.chap.as_ref().is_some_and(|chap| chap.target.is_some()) {
+            _ = allmend_iscsi::connect(&self.url, Options { chap: None, ..options }).await;
+        }
+        Ok(FOUND_OPEN.is_completed())
+    }
+
     fn warners_options(&self) -> anyhow::Result<Options> {
         Ok(Options { on_open_disk: Some(warn_of_open_disk), ..self.writers_options()? })
     }
@@ -148,9 +158,11 @@ fn parse_volume(text: &str) -> Result<VolumeId, &'static str> {
     }
 }
 
+/// Completed by the first login that the disk would have granted to anyone.
+static FOUND_OPEN: Once = Once::new();
+
 fn warn_of_open_disk() {
-    static WARNED: Once = Once::new();
-    WARNED.call_once(|| {
+    FOUND_OPEN.call_once(|| {
         tracing::warn!(
             "the disk lets anyone log in without a secret, so every user of this machine can read and change \
              every file, and fence every node; have the disk demand CHAP, and give --chap-file"

@@ -37,6 +37,7 @@ use tracing_subscriber::EnvFilter;
 const EXAMPLES: &str = "\
 Examples:
   allmend up --dir /tmp/farm                    # try it: a disk and three nodes on this machine
+  export ALLMEND_CHAP_FILE=/etc/allmend/chap    # on a farm: the disk's USER:SECRET
   allmend mkfs iscsi://san1:3260                # once
   allmend mount iscsi://san1:3260 /mnt/farm     # on every node
   allmend top iscsi://san1:3260                 # from anywhere";

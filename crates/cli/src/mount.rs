@@ -26,8 +26,8 @@ use crate::{leaving, size};
 
 const EXAMPLES: &str = "\
 Examples:
-  allmend mount iscsi://127.0.0.1:3260 /mnt/farm
-  allmend mount iscsi://san1:3260 /mnt/farm --name render17 --listen 10.0.0.17:7260 --cache-size 1G
+  allmend mount iscsi://127.0.0.1:3260 /mnt/farm --trust-local-users
+  allmend mount iscsi://san1:3260 /mnt/farm --chap-file /etc/allmend/chap --name render17 --cache-size 1G
 
 It stays in the foreground. SIGTERM or umount leaves the cluster cleanly, with exit code 0, or 1 if
 stores to mapped files were lost. A node that has been fenced exits with 1, and its mount fails every
@@ -72,6 +72,11 @@ pub struct Args {
     // `journal/decisions/gateways.md`.
     #[arg(long, requires = "rejoin", conflicts_with = "lazy_names")]
     export: bool,
+    /// Serve all users though the disk asks for no secret. Each of them can then log in to it, and read and change every file.
+    // It lets a farm mount whose array cannot demand CHAP; there is nothing to measure. Off, since no permission then
+    // binds a job. Turn it on only where every user is trusted like root. See `journal/bugs/any-job-could-log-in-to-the-disk.md`.
+    #[arg(long, env = allmend_rig::TRUST_LOCAL_USERS, value_parser = clap::builder::BoolishValueParser::new())]
+    trust_local_users: bool,
     /// What logs and `allmend status` call this node. It goes back to its old slot if it can. [default: the host's name]
     #[arg(long)]
     name: Option<String>,
@@ -126,6 +131,10 @@ pub struct Args {
     // `journal/bugs/leaving-uncovers-the-bare-directory.md`.
     #[arg(long)]
     seal: bool,
+    /// For the systemd unit: make the bare directory immutable for good, even under a mount, and exit.
+    // It is an order and no setting, so there is nothing to measure.
+    #[arg(long, hide = true)]
+    only_seal: bool,
     /// Show only this directory of the volume. The path starts at the volume's root, and may have no symbolic link.
     // It hides the rest of the volume from jobs; nothing was measured. Off, since paths then differ between
     // machines. Turn it on where a machine works on one project. It has no entry in the journal.
@@ -149,6 +158,11 @@ pub struct Args {
     // trusted. See `journal/bugs/nosuid-was-ignored-beside-allow-suid.md`.
     #[arg(long, alias = "allow-dev")]
     dev: bool,
+    /// Let no program be run from the volume.
+    // It keeps users from running what they have stored; there is nothing to measure. Off, since farms keep their
+    // tools on the volume. Turn it on where it holds only data. See `journal/bugs/fstab-refused-ordinary-options.md`.
+    #[arg(long)]
+    noexec: bool,
     /// For tests: use nothing that is newer than Linux 5.14.
     // It lets a new kernel test the code for old ones, and gains a user nothing. Off, since it gives up shared
     // mappings, among other things; its cost in time was not measured. Turn it on to test a change of
@@ -178,6 +192,11 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    if args.only_seal {
+        allmend_mount::seal_for_good(&args.dir)
+            .with_context(|| format!("cannot make {} immutable", args.dir.display()))?;
+        return Ok(ExitCode::SUCCESS);
+    }
     args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
     ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
@@ -205,6 +224,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 }
 
 fn say_ready() {
+    crate::mount_helper::leave_callers_group();
     if let Err(error) = sd_notify::notify(&[sd_notify::NotifyState::Ready]) {
         tracing::warn!("cannot tell $NOTIFY_SOCKET that the mount is ready: {error}");
     }
@@ -307,6 +327,13 @@ impl Args {
         };
         let join = async {
             let disk = self.disk.connect_for_streams(self.read_sessions).await?;
+            if !self.trust_local_users && allmend_mount::single_user_notice().is_none() {
+                ensure!(
+                    !self.disk.admits_anyone().await?,
+                    "{url} asks for no secret, so any user of this machine could take over the volume; have the disk \
+                     demand CHAP and give --chap-file, or give --trust-local-users"
+                );
+            }
             Fs::mount(disk, self.config()).await.with_context(|| format!("cannot mount {url}"))
         };
         let fs = tokio::select! {
@@ -387,6 +414,7 @@ impl Args {
             source: self.disk.url.to_string(),
             suid: self.suid,
             devices: self.dev,
+            no_exec: self.noexec,
             oldest_kernel: self.oldest_kernel,
         }
     }

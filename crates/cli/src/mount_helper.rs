@@ -3,6 +3,7 @@
 //! It starts `allmend mount` in the background, and returns once the node has said, as it would to
 //! systemd, that the mount is ready. A remount changes only the kernel's flags, and the node never hears of it.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::os::unix::fs::OpenOptionsExt;
 use std::os::unix::net::UnixDatagram;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::{CommandFactory, Parser};
+use rustix::process::{getpgid, getppid, setpgid};
 
 use crate::{Cli, mounts, remount};
 
@@ -38,23 +40,47 @@ const MOUNT_FAILURE: u8 = 32;
 
 const POLL: Duration = Duration::from_millis(50);
 
-/// Options that are meant for `mount` or systemd, or that ask for what a node does anyway.
-const IGNORED: [&str; 14] = [
+/// Options that are meant for `mount` or systemd, that ask for what a node does anyway, or that choose when times of
+/// access are stored, which they never are.
+const IGNORED: &[&str] = &[
     "_netdev",
     "async",
+    "atime",
     "auto",
     "comment",
     "defaults",
+    "diratime",
     "exec",
+    "group",
+    "iversion",
+    "lazytime",
+    "loud",
     "noatime",
     "noauto",
     "nodev",
     "nodiratime",
     "nofail",
+    "nogroup",
+    "noiversion",
+    "nolazytime",
+    "nomand",
+    "noowner",
+    "norelatime",
+    "nostrictatime",
     "nosuid",
     "nouser",
+    "nousers",
+    "owner",
+    "relatime",
     "rw",
+    "silent",
+    "strictatime",
+    "user",
+    "users",
 ];
+
+/// Set for a node that starts in the process group of `mount`. See [`leave_callers_group`].
+const IN_CALLERS_GROUP: &str = "ALLMEND_IN_CALLERS_GROUP";
 
 /// Mount an Allmend volume in the background, for mount(8) and /etc/fstab.
 #[derive(Parser)]
@@ -84,7 +110,8 @@ pub struct Args {
 
 /// An option that is meant for the node.
 enum Setting {
-    Flag(String),
+    /// The argument of `allmend mount` that it sets, and how.
+    Flag(clap::Id, String),
     Log(PathBuf),
 }
 
@@ -132,6 +159,7 @@ impl Args {
                 for_node.extend(self.translate(option)?.map(|_| option.as_str()));
             }
         }
+        self.denials().for_each(|denial| _ = remount::apply(denial, &mut flags));
         if !self.fake {
             remount::remount(&self.dir, flags)?;
         }
@@ -142,39 +170,36 @@ impl Args {
         Ok(())
     }
 
+    /// The options that win over those that allow the same, whatever their order: `mount` does not keep that, and adds
+    /// these for `user`.
+    fn denials(&self) -> impl Iterator<Item = &str> {
+        self.options.iter().map(String::as_str).filter(|option| matches!(*option, "nosuid" | "nodev"))
+    }
+
     /// The flags for `allmend mount`, and where its log should go.
     fn translate_options(&self) -> Result<(Vec<String>, Option<PathBuf>)> {
-        let (mut flags, mut log) = (Vec::new(), None);
-        for option in &self.options {
+        let (mut flags, mut log) = (BTreeMap::new(), None);
+        // The last value wins, since `mount` appends its `-o` to the options in /etc/fstab.
+        for option in self.options.iter().map(String::as_str).chain(["seal"]) {
             match self.translate(option)? {
-                Some(Setting::Flag(flag)) => flags.push(flag),
+                Some(Setting::Flag(id, flag)) => _ = flags.insert(id, flag),
                 Some(Setting::Log(file)) => log = Some(file),
                 None => {}
             }
         }
-        // Whatever their order, since `mount` does not keep it, and adds these for `user`.
-        for (denial, allowances) in
-            [("nosuid", ["--suid", "--allow-suid"]), ("nodev", ["--dev", "--allow-dev"])]
-        {
-            if self.options.iter().any(|option| option == denial) {
-                flags.retain(|flag| !allowances.contains(&flag.as_str()));
-            }
-        }
-        flags.retain(|flag| flag != "--seal");
-        flags.push("--seal".into());
-        Ok((flags, log))
+        flags.retain(|id, _| !self.denials().any(|denial| denial.strip_prefix("no") == Some(id.as_str())));
+        Ok((flags.into_values().collect(), log))
     }
 
     /// What one of `mount`'s options means for the node. `None` if it is to be ignored.
     fn translate(&self, option: &str) -> Result<Option<Setting>> {
         let cli = Cli::command();
         let known = cli.find_subcommand("mount").expect("it is one of ours");
-        Ok(match option.split_once('=').unwrap_or((option, "")) {
-            ("log", file) => Some(Setting::Log(file.into())),
-            (key, _) if known.get_arguments().any(|flag| is_named(flag, key)) => {
-                Some(Setting::Flag(format!("--{option}")))
-            }
-            (key, _) if self.sloppy || IGNORED.contains(&key) || key.starts_with("x-") => None,
+        let (key, value) = option.split_once('=').unwrap_or((option, ""));
+        Ok(match known.get_arguments().find(|flag| is_named(flag, key)) {
+            Some(flag) => Some(Setting::Flag(flag.get_id().clone(), format!("--{option}"))),
+            None if key == "log" => Some(Setting::Log(value.into())),
+            None if self.sloppy || IGNORED.contains(&key) || key.starts_with("x-") => None,
             _ => bail!("`{option}` is not an option; see `man {NAME}` and `allmend mount --help`"),
         })
     }
@@ -186,14 +211,15 @@ fn is_named(flag: &clap::Arg, name: &str) -> bool {
 
 /// The command that runs `node` in a systemd unit of its own, which is stopped after the mount and before
 /// the network. Without that, a node that was mounted by hand would be ended with the login or the service
-/// that ran `mount`, while jobs still use it.
+/// that ran `mount`, while jobs still use it. One that systemd has mounted would lose its network before it had left,
+/// since a mount unit does not wait for its processes.
 ///
-/// `None` if there is no systemd, or if it is systemd that is mounting, which sees to all that itself.
+/// `None` if there is no systemd.
 fn in_own_scope(node: &Command, dir: &Path) -> Option<Command> {
     let is_ours_to_ask = rustix::process::geteuid().is_root()
         && fs::read_to_string("/proc/1/comm").ok()? == "systemd\n"
         && Path::new("/run/systemd/system").is_dir();
-    if !is_ours_to_ask || fs::read_to_string("/proc/self/cgroup").ok()?.contains(".mount\n") {
+    if !is_ours_to_ask {
         return None;
     }
     let mount = Command::new("systemd-escape").args(["--path", "--suffix=mount"]).arg(dir).output().ok()?;
@@ -226,8 +252,8 @@ fn start(mut command: Command, log: &Path) -> Result<()> {
     socket.set_read_timeout(Some(POLL))?;
 
     command.env("NOTIFY_SOCKET", address).stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
-    // In a group of its own, it hears nothing of the terminal; in `/`, it keeps no directory busy.
-    let mut node = command.process_group(0).current_dir("/").spawn()?;
+    // In `/`, it keeps no directory busy.
+    let mut node = command.env(IN_CALLERS_GROUP, "1").current_dir("/").spawn()?;
     if !becomes_ready(&mut node, &socket)? {
         let said = fs::read(log)?;
         bail!("{}", String::from_utf8_lossy(said.get(earlier_bytes..).unwrap_or_default()).trim_end());
@@ -243,4 +269,24 @@ fn becomes_ready(node: &mut Child, socket: &UnixDatagram) -> Result<bool> {
         }
     }
     Ok(false)
+}
+
+/// Gives a mount that the helper has started a process group of its own, where it hears nothing of the terminal.
+///
+/// That must wait until it is ready: the kernel lets only an automounter's group walk into a directory that is being mounted.
+pub fn leave_callers_group() {
+    if std::env::var_os(IN_CALLERS_GROUP).is_none() {
+        return;
+    }
+    if !allmend_mount::Link::is_expected() {
+        _ = setpgid(None, None);
+        return;
+    }
+    let supervisor = getppid();
+    allmend_env::spawn(async move {
+        while getpgid(supervisor).is_ok_and(|group| Some(group) != supervisor) {
+            allmend_env::sleep(Duration::from_millis(1)).await;
+        }
+        _ = setpgid(None, supervisor);
+    });
 }

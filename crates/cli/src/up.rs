@@ -16,7 +16,7 @@ use allmend_env::{now, random, sleep};
 use allmend_format::SuperblockError;
 use allmend_fs::VolumeError;
 use allmend_iscsi::{Options, Url};
-use allmend_rig::{Cluster, Launcher, MOUNTED, Process, Program};
+use allmend_rig::{Cluster, Launcher, MOUNTED, Process, Program, TRUST_LOCAL_USERS};
 use anyhow::{Context, Result, anyhow, ensure};
 use rustix::io::Errno;
 use rustix::process::{Pid, Signal, kill_process};
@@ -156,6 +156,8 @@ impl Farm {
             let node = self.cluster.start_node(&url.to_string(), &mount, &name, &name, |command| {
                 // Not as a flag, which the mount options might give a second time.
                 command.envs(self.chap_file().map(|file| ("ALLMEND_CHAP_FILE", file)));
+                // This volume holds a user's data, so only he may open it to others.
+                command.env(TRUST_LOCAL_USERS, std::env::var_os(TRUST_LOCAL_USERS).unwrap_or("false".into()));
                 command.args(&self.args.mount_options);
                 command.args(self.args.rejoin.then_some("--rejoin"));
             })?;

@@ -19,7 +19,7 @@ mod threads;
 mod watchdog;
 
 pub use mountpoint::audience::single_user_notice;
-pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_if_empty};
+pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_for_good, seal_if_empty};
 pub use rejoin::heir::Heir;
 pub use rejoin::link::{Care, Exit, Link};
 pub use rejoin::supervisor::Supervisor;
@@ -36,6 +36,8 @@ pub struct Options {
     pub suid: bool,
     /// Whether device files can be opened.
     pub devices: bool,
+    /// Whether no program can be run from the mount.
+    pub no_exec: bool,
     /// Whether this machine's programs are kept from changing anything.
     pub read_only: bool,
     /// Whether a node that unmounts by itself leaves the bare directory immutable until the next mount, in use or not.
@@ -57,6 +59,7 @@ impl Options {
             ("--read-only", self.read_only),
             ("--suid", self.suid),
             ("--dev", self.devices),
+            ("--noexec", self.no_exec),
             ("--birth-times", self.birth_times),
             ("--oldest-kernel", self.oldest_kernel),
         ];

@@ -164,7 +164,7 @@ impl<L: Launcher> Cluster<L> {
         adjust: impl FnOnce(&mut Command),
     ) -> Result<Arc<Process>> {
         let mut command = self.volume_command("mount", url, &["--name", name]);
-        adjust(command.arg(mount));
+        adjust(command.arg(mount).env(crate::TRUST_LOCAL_USERS, "true"));
         let node = Arc::new(self.start(log_name, command)?);
         self.started().nodes.push((node.clone(), mount.into()));
         Ok(node)

@@ -13,3 +13,6 @@ mod wait;
 pub use cluster::{Cluster, Launcher, MOUNTED, Program, clear_mounts, is_mounted};
 pub use process::{Process, child_of, end_with_this_thread, find_nodes};
 pub use wait::until;
+
+/// The variable that lets a node mount a disk which asks for no secret. Unlike the flag, older releases ignore it.
+pub const TRUST_LOCAL_USERS: &str = "ALLMEND_TRUST_LOCAL_USERS";

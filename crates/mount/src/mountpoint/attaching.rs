@@ -117,6 +117,7 @@ fn mount_detached(options: &Options, kind: Kind) -> io::Result<(OwnedFd, OwnedFd
     flags.set(MountAttrFlags::MOUNT_ATTR_RDONLY, options.read_only);
     flags.set(MountAttrFlags::MOUNT_ATTR_NOSUID, !options.suid);
     flags.set(MountAttrFlags::MOUNT_ATTR_NODEV, !options.devices);
+    flags.set(MountAttrFlags::MOUNT_ATTR_NOEXEC, options.no_exec);
     Ok((device, fsmount(&context, FsMountFlags::FSMOUNT_CLOEXEC, flags)?))
 }
 
@@ -127,14 +128,16 @@ fn mount_directly(path: &Path, options: &Options, kind: Kind) -> io::Result<Owne
     flags.set(MountFlags::RDONLY, options.read_only);
     flags.set(MountFlags::NOSUID, !options.suid);
     flags.set(MountFlags::NODEV, !options.devices);
+    flags.set(MountFlags::NOEXEC, options.no_exec);
     rustix::mount::mount(&options.source, path, format!("{}.allmend", kind.name()), flags, &*data)?;
     Ok(device)
 }
 
 fn mount_with_helper(path: &Path, options: &Options) -> io::Result<OwnedFd> {
     let settings = format!(
-        "{},noatime,max_read={TRANSFER_BYTES_MAX},subtype=allmend,fsname={}",
+        "{},{},noatime,max_read={TRANSFER_BYTES_MAX},subtype=allmend,fsname={}",
         if options.read_only { "ro" } else { "rw" },
+        if options.no_exec { "noexec" } else { "exec" },
         options.source.replace([',', '\\'], "_"),
     );
     // The helper sends the mounted device back over a socket, here its standard input.

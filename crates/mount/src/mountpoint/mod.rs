@@ -80,9 +80,7 @@ impl Mountpoint {
     /// arrive on. It blocks while the kernel empties the dead mount's caches.
     pub fn attach(path: &Path, options: &Options, kind: Kind) -> io::Result<(Self, OwnedFd)> {
         // While this is open, a dead mount's caches stay, so emptying them cannot keep the directory bare.
-        let place = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
-        // `realpath` can fail on a dead mount.
-        let path = std::fs::read_link(format!("/proc/self/fd/{}", place.as_raw_fd()))?;
+        let (_place, path) = resolve(path)?;
         // A crash in `replace_dead` leaves one on top of another.
         while is_dead(&path) && covers(&path, Mount::is_ours)? {
             unmount(&path)?;
@@ -222,6 +220,20 @@ pub fn seal_if_empty(path: &Path) -> io::Result<bool> {
         return Ok(false);
     }
     seal(&path).map(|()| true)
+}
+
+/// Makes the bare directory at `path` immutable until an administrator undoes that. A volume may be mounted on it.
+pub fn seal_for_good(path: &Path) -> io::Result<()> {
+    let (_, path) = resolve(path)?;
+    let is_covered = MountTable::read()?.containing(&path)?.is_some_and(Mount::is_ours);
+    seal::for_good(&path, is_covered)
+}
+
+/// The place that `path` leads to, and its true path. `realpath` can fail on a dead mount.
+fn resolve(path: &Path) -> io::Result<(OwnedFd, PathBuf)> {
+    let place = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty())?;
+    let path = std::fs::read_link(format!("/proc/self/fd/{}", place.as_raw_fd()))?;
+    Ok((place, path))
 }
 
 /// Detaches whatever mounts at `path` have lost their process, and leaves a directory that can be removed.

@@ -70,6 +70,22 @@ pub fn seal_while(path: &Path, owner: u64, is_needed: impl Fn() -> bool) -> io::
     Ok(())
 }
 
+/// Sets the flag as an administrator would, so that no mount lifts it. If the directory `is_covered`, it is the one under the mount.
+pub fn for_good(path: &Path, is_covered: bool) -> io::Result<()> {
+    let dir = match is_covered {
+        true => beneath(path)?,
+        false => rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?,
+    };
+    // On a volume the flag would bind every node.
+    if rustix::fs::fstatfs(&dir)?.f_type == libc::FUSE_SUPER_MAGIC {
+        return Err(io::Error::other("it is not a local directory"));
+    }
+    if Mark::of(dir.as_fd()).is_some() {
+        lift(dir.as_fd());
+    }
+    Ok(ioctl_setflags(&dir, ioctl_getflags(&dir)? | IFlags::IMMUTABLE)?)
+}
+
 /// Makes `dir` immutable, and marks that as ours. `None` if it was so already.
 fn set_flag(dir: BorrowedFd<'_>, owner: u64) -> io::Result<Option<Mark>> {
     let flags = ioctl_getflags(dir)?;
