@@ -44,7 +44,7 @@ impl Quotas {
             match if is_whole { Self::read(volume, census[number].id).await? } else { None } {
                 Some(read) => quotas = read,
                 None => {
-                    let detail = "its quota file is damaged; after a repair, every quota must be set again";
+                    let detail = "its quota file is damaged; after a repair, every quota must be set again, and every trash enabled";
                     census.blame(FileNumber::ROOT, Problem::QuotaFile, detail);
                 }
             }
