@@ -152,6 +152,8 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
 
+[unmerged-fixes](checks/unmerged-fixes.md) lists fixes that are only in the history.
+
 ## Bugs
 
 One file for each root cause: how it showed, the fix or what was tried, its test, and what the fix cost. The earliest are together in [one file](bugs/README.md),
@@ -462,3 +464,10 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An unlink succeeded though its commit had failed](bugs/unlink-succeeded-though-its-commit-failed.md)
 - [A mapped file stood still for 10 to 45 s while two nodes truncated it](bugs/write-back-was-taken-for-its-senders-next-call.md)
 - [One node with a wrong MTU got every healthy node fenced](bugs/wrong-mtu-gets-healthy-nodes-fenced.md)
+- [a-remount-cleared-nosuid](bugs/a-remount-cleared-nosuid.md)
+- [a-shutdown-cut-off-a-node-of-fstab](bugs/a-shutdown-cut-off-a-node-of-fstab.md)
+- [an-automount-waited-for-itself](bugs/an-automount-waited-for-itself.md)
+- [any-job-could-log-in-to-the-disk](bugs/any-job-could-log-in-to-the-disk.md)
+- [fstab-refused-ordinary-options](bugs/fstab-refused-ordinary-options.md)
+- [the-unit-gave-up-on-a-long-recovery](bugs/the-unit-gave-up-on-a-long-recovery.md)
+- [the-unit-made-the-volume-immutable](bugs/the-unit-made-the-volume-immutable.md)
