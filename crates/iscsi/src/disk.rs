@@ -17,6 +17,7 @@ use bytes::Bytes;
 use tokio::sync::Notify;
 
 use crate::bulk::Readers;
+use crate::lost_writes::Attempts;
 use crate::probe::{Durability, Unit};
 use crate::queue::{Lane, Reply, Request};
 use crate::session::Session;
@@ -149,6 +150,7 @@ impl Device for Initiator {
                 Cdb::on_sectors(op::WRITE_16, self.force(), (offset + start as u64) / SECTOR, bytes / SECTOR);
             self.submit(Request::writing(cdb, data))
         };
+        let mut attempts = Attempts::begin(&self.shared.session.0.lost_writes);
         loop {
             let session = self.session();
             match data.len() {
@@ -158,6 +160,7 @@ impl Device for Initiator {
             if self.settle(session).await? {
                 return Ok(());
             }
+            Box::pin(attempts.again()).await?;
         }
     }
 
@@ -204,22 +207,33 @@ impl Device for Initiator {
         self.count(|stats| stats.compare_and_writes += 1);
         let _step = Waiting::on(Step::DiskWrite);
         let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, self.force(), offset / SECTOR, 1);
-        let mut repeated = false;
+        let swap = |old: &[u8]| self.submit(Request::writing(cdb, [old, new].concat().into()));
+        let (mut attempts, mut was_made) = (Attempts::begin(&self.shared.session.0.lost_writes), false);
+        let mut may_be_made = false;
         loop {
             let session = self.session();
-            let reply = self.submit(Request::writing(cdb, [&expected[..], new].concat().into())).await;
-            match reply.result {
-                Ok(_) if self.settle(session).await? => return Ok(Swap::Done),
-                Ok(_) => repeated = true,
-                Err(_) if reply.sense.key == sense_key::MISCOMPARE => {
-                    // An earlier attempt may be readable and not durable, and the caller is about to trust it.
-                    if reply.reissued || repeated {
-                        self.flush_once().await?;
-                    }
-                    return Ok(Swap::Miscompare);
-                }
-                Err(error) => return Err(error),
+            let mut reply = swap(expected).await;
+            if may_be_made && reply.sense.key == sense_key::MISCOMPARE {
+                // A cache may go on showing what it has failed to write out.
+                reply = swap(new).await;
+            } else {
+                was_made |= reply.result.is_ok();
             }
+            may_be_made |= was_made || reply.reissued;
+            let (outcome, is_durable) = match reply.result {
+                Ok(_) => (if was_made { Swap::Done } else { Swap::Miscompare }, self.settle(session).await?),
+                Err(error) if reply.sense.key != sense_key::MISCOMPARE => return Err(error),
+                // An earlier attempt may be readable and not durable, and the caller is about to trust it.
+                Err(_) if may_be_made => {
+                    self.flush_and_listen().await?;
+                    (Swap::Miscompare, !attempts.has_met_a_loss())
+                }
+                Err(_) => (Swap::Miscompare, true),
+            };
+            if is_durable {
+                return Ok(outcome);
+            }
+            Box::pin(attempts.again()).await?;
         }
     }
 }
@@ -269,6 +283,7 @@ impl Initiator {
     async fn flush_once(&self) -> Result<()> {
         self.count(|stats| stats.flushes += 1);
         let _step = Waiting::on(Step::DiskWrite);
+        let _unanswered = self.shared.session.0.lost_writes.list_flush();
         // On every carrier, so that a controller which served a read and has died since cannot go unnoticed.
         let request = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
         let copies = self.shared.session.0.submit_to_all(self.shared.unit.lun, self.lane(&request), &request);
@@ -281,8 +296,17 @@ impl Initiator {
         if self.shared.unit.durability != Durability::Flush {
             return Ok(true);
         }
-        self.flush_once().await?;
+        self.flush_and_listen().await?;
         Ok(self.session() == session)
+    }
+
+    /// Flushes, and waits for the flushes beside this one, any of which may have drawn the report of a lost write.
+    async fn flush_and_listen(&self) -> Result<()> {
+        Box::pin(self.flush_once()).await?;
+        if self.shared.unit.durability == Durability::Flush {
+            Box::pin(self.shared.session.0.lost_writes.outlast_flushes()).await;
+        }
+        Ok(())
     }
 
     pub(crate) fn submit(&self, request: Request) -> impl Future<Output = Reply> + use<> {

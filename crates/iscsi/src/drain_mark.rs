@@ -107,6 +107,7 @@ impl Session {
         let cdb = Cdb::on_sectors(op::COMPARE_AND_WRITE, force, offset / SECTOR_BYTES as u64, 1);
         let swap = Request::writing(cdb, [&old[..], &new].concat().into());
         let flush = Request::reading(Cdb::new(op::SYNCHRONIZE_CACHE_10, 0), 0);
+        let losses = self.lost_writes.reports.get();
         for request in [Some(swap), (durability == Durability::Flush).then_some(flush)].into_iter().flatten()
         {
             // A later login has not been vetted, and its flush would not cover the write.
@@ -115,6 +116,6 @@ impl Session {
             }
             self.ask(path, request).await.result?;
         }
-        Ok(())
+        if self.lost_writes.reports.get() == losses { Ok(()) } else { Err(Error::Closed) }
     }
 }

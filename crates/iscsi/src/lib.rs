@@ -6,6 +6,8 @@
 //! ```text
 //! disk, reservations  the two traits, as SCSI commands
 //! session, alua       which path a command takes, and which answers are final
+//! refusals            when to stop trying a command that the disk turns away
+//! lost_writes         making again what the disk has acknowledged and then lost
 //! registrar, keys     which paths may write, and when a write on a lost one can no longer land
 //! vetting             whether the volume shows a fence that the disk has forgotten
 //! choice              which paths are used, and which are spares
@@ -31,10 +33,12 @@ mod drain_mark;
 mod identity;
 mod keys;
 mod login;
+mod lost_writes;
 mod negotiation;
 mod path;
 mod probe;
 mod queue;
+mod refusals;
 mod registrar;
 mod reinstate;
 mod reservations;

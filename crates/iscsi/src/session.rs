@@ -21,6 +21,7 @@ use crate::alua::Access;
 use crate::choice::Choice;
 use crate::drain_mark::Marker;
 use crate::identity::Identity;
+use crate::lost_writes::LostWrites;
 use crate::path::Path;
 use crate::queue::{Command, Effect, Lane, Reply, Request};
 use crate::registrar::Standing;
@@ -68,6 +69,11 @@ pub(crate) struct Session {
     pub on_trial_until: Cell<Instant>,
     /// Rises whenever the disk may have lost its cache.
     pub epoch: Cell<u64>,
+    pub lost_writes: LostWrites,
+    /// How many reads and writes have succeeded.
+    pub transfers: Cell<u64>,
+    /// Until when nothing more is logged of commands that are turned away.
+    pub quiet_until: Cell<Instant>,
     /// The LUN's number, and what the first portal to answer said of it.
     pub identity: OnceCell<(u64, Identity)>,
     pub vendor: Cell<Vendor>,
@@ -265,8 +271,14 @@ impl Session {
         sense: Sense,
         data: Bytes,
     ) {
+        let is_flush = command.request.effect() == Effect::Flushes;
+        if is_flush && (sense.is_not_ready() || sense.key == sense_key::ABORTED_COMMAND) {
+            // It may have taken the report of a lost write with it.
+            self.epoch.update(|epoch| epoch + 1);
+        }
         let pause = match (status, sense.key) {
             (status::GOOD, _) | (status::CHECK_CONDITION, sense_key::RECOVERED_ERROR) => {
+                self.transfers.update(|count| count + u64::from(command.request.is_transfer()));
                 return command.finish(Ok(data));
             }
             (status::RESERVATION_CONFLICT, _) => return self.meet_conflict(path, command),
@@ -281,35 +293,62 @@ impl Session {
                 if sense == Sense::ACCESS_STATE_CHANGED {
                     path.access_changed.notify_one();
                 }
-                return self.reissue(path, command);
+                Duration::ZERO
             }
-            (_, sense_key::NOT_READY) if command.only_in_login.is_some() => {
+            _ if sense.is_not_ready() && command.only_in_login.is_some() => {
                 return command.finish(Err(Error::Closed));
             }
-            (_, sense_key::NOT_READY) if self.has_several_paths() => {
+            _ if sense.is_not_ready() && self.has_several_paths() => {
                 path.set_access(self, Access::Unavailable);
                 path.access_changed.notify_one();
                 // A controller may have begun the write before it gave way.
                 command.reissued |= command.request.effect() == Effect::Writes;
-                return self.reissue(path, command);
+                // The others get their turn first, or a command that is always refused would keep every path out of use.
+                if command.refusals.is_some() { NOT_READY_PAUSE } else { Duration::ZERO }
             }
-            (_, sense_key::NOT_READY) => NOT_READY_PAUSE,
+            _ if sense.is_not_ready() => NOT_READY_PAUSE,
             _ if sense == Sense::TOO_MANY_REGISTRATIONS => {
                 return command.finish(Err(Error::TooManyRegistrations));
             }
-            _ if sense == Sense::NO_SPACE => return command.finish(Err(Error::NoSpace)),
-            (_, sense_key::ILLEGAL_REQUEST | sense_key::DATA_PROTECT | sense_key::MISCOMPARE) => {
-                return command.reject(sense);
-            }
-            _ if command.failures + 1 == FAILURES_MAX => {
-                return command.finish(Err(Error::Medium(sense.to_string())));
-            }
+            (_, sense_key::ILLEGAL_REQUEST | sense_key::MISCOMPARE) => return command.reject(sense),
             _ => {
-                command.reissued = true;
-                command.failures += 1;
-                Duration::from_millis(1 << command.failures)
+                if is_flush {
+                    self.note_lost_write(sense);
+                }
+                return match sense.key {
+                    _ if sense == Sense::NO_SPACE => command.finish(Err(Error::NoSpace)),
+                    sense_key::DATA_PROTECT => command.reject(sense),
+                    _ => self.meet_failure(path, command, sense),
+                };
             }
         };
+        match self.note_refusal(&mut command, status, sense) {
+            Some(error) => command.finish(Err(error)),
+            None => self.reissue_after(pause, path, command),
+        }
+    }
+
+    /// The disk has answered `command` with the `sense` of an earlier write, and has not run it.
+    pub fn meet_deferred_error(self: &Rc<Self>, path: &Rc<Path>, command: Command, sense: Sense) {
+        if sense.key != sense_key::RECOVERED_ERROR {
+            self.note_lost_write(sense);
+        }
+        self.meet_failure(path, command, sense);
+    }
+
+    fn meet_failure(self: &Rc<Self>, path: &Rc<Path>, mut command: Command, sense: Sense) {
+        command.failures += 1;
+        if command.failures == FAILURES_MAX {
+            return command.finish(Err(Error::Medium(sense.to_string())));
+        }
+        command.reissued = true;
+        self.reissue_after(Duration::from_millis(1 << command.failures), path, command);
+    }
+
+    fn reissue_after(self: &Rc<Self>, pause: Duration, path: &Rc<Path>, command: Command) {
+        if pause.is_zero() {
+            return self.reissue(path, command);
+        }
         let (session, path) = (self.clone(), path.clone());
         allmend_env::spawn(async move {
             allmend_env::sleep(pause).await;

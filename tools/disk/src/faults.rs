@@ -60,6 +60,12 @@ pub struct Faults {
     pub read_error_rate: f64,
     /// Writes that fail, having perhaps landed in part.
     pub write_error_rate: f64,
+    /// The sense of failed reads and writes, in place of MEDIUM ERROR: key, code and qualifier. LIO's is 0x020800.
+    pub error_sense: Option<u32>,
+    /// The disk says that it has no FUA. A write that fails is acknowledged, and its session's next flush tells of it.
+    // Off, since each write then costs a flush. Turn it on, before nodes connect, to test that. See
+    // `journal/bugs/a-failed-flush-was-repeated-without-its-write.md`.
+    pub lacks_fua: bool,
     /// Reads that return one wrong bit. The medium stays right.
     pub flip_rate: f64,
     /// Commands that take effect, and then lose their connection instead of being answered.
@@ -194,6 +200,8 @@ impl Default for Faults {
             stray_ranges: Vec::new(),
             read_error_rate: 0.0,
             write_error_rate: 0.0,
+            error_sense: None,
+            lacks_fua: false,
             flip_rate: 0.0,
             lost_answer_rate: 0.0,
             silent_aborts: false,

@@ -150,6 +150,8 @@ impl Sense {
     pub const NONE: Sense = Sense { key: 0, code: 0 };
     pub const IN_TRANSITION: Sense = Sense { key: sense_key::NOT_READY, code: 0x040a };
     pub const IN_STANDBY: Sense = Sense { key: sense_key::NOT_READY, code: 0x040b };
+    pub const ALLOCATING: Sense = Sense { key: sense_key::NOT_READY, code: 0x0414 };
+    pub const UNIT_FAILURE: Sense = Sense { key: sense_key::NOT_READY, code: 0x0800 };
     pub const WRITE_ERROR: Sense = Sense { key: sense_key::MEDIUM_ERROR, code: 0x0c00 };
     pub const READ_ERROR: Sense = Sense { key: sense_key::MEDIUM_ERROR, code: 0x1100 };
     pub const PARAMETER_LENGTH: Sense = Sense::illegal(0x1a00);
@@ -180,6 +182,16 @@ impl Sense {
     pub fn parse(data: &[u8]) -> Sense {
         let (key_at, code_at) = if number(data, 0, 1) & 0x7e == 0x72 { (1, 2) } else { (2, 12) };
         Sense { key: number(data, key_at, 1) as u8 & 0x0f, code: number(data, code_at, 2) as u16 }
+    }
+
+    /// Whether sense `data` tells of an earlier command, which was answered GOOD. The present one has then not been run.
+    pub fn is_deferred(data: &[u8]) -> bool {
+        matches!(number(data, 0, 1) & 0x7f, 0x71 | 0x73)
+    }
+
+    /// Whether a controller says that it cannot serve for now. LIO uses the same key for every failure of its storage.
+    pub fn is_not_ready(self) -> bool {
+        self.key == sense_key::NOT_READY && self.code >> 8 != Sense::UNIT_FAILURE.code >> 8
     }
 
     /// Sense data in the fixed format. `culprit` is the offset of the byte at fault: in the data for a
@@ -223,6 +235,7 @@ impl fmt::Display for Sense {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let meaning = match *self {
             Sense::WRITE_ERROR => "write error, ",
+            Sense::UNIT_FAILURE => "its storage has failed or is full, ",
             Sense::READ_ERROR => "unrecovered read error, ",
             Sense::INVALID_OPERATION => "no such command, ",
             Sense::OUT_OF_RANGE => "beyond the end of the disk, ",

@@ -37,7 +37,7 @@ impl Task {
         pause(delay - afterwards).await;
         if dice.chance(faults.read_error_rate) || faults.is_bad(&range, |bad| bad.reads) {
             tally.io_errors.add(1);
-            return Err(Sense::READ_ERROR.into());
+            return Err(self.io_error(Sense::READ_ERROR));
         }
         let read =
             || self.medium().read(range.clone()).map_err(|error| Failure::host(&error, Sense::READ_ERROR));
@@ -70,7 +70,7 @@ impl Task {
         let data = &data.slice_ref(whole_sectors(&data, wanted_bytes));
         if self.fails_writing(&range) {
             self.tear(data);
-            return Err(Sense::WRITE_ERROR.into());
+            return self.fail_write(wanted_bytes);
         }
         let (delay, dice) = (self.delay(&range), &self.session.dice);
         if let Some(stray) = self.faults.stray(&range) {
@@ -131,7 +131,7 @@ impl Task {
         let Some((expected, new)) = data.split_at_checked(SECTOR_BYTES) else { return Ok(Done::default()) };
         self.hold(self.delay(&range)).await?;
         if self.fails_writing(&range) {
-            return Err(Sense::WRITE_ERROR.into());
+            return self.fail_write(data.len());
         }
         let depth = if self.faults.write_cache_us > 0 { Depth::Cache } else { Depth::Store };
         let swap = || self.medium().swap(range.start, expected, new, depth);
@@ -149,7 +149,11 @@ impl Task {
     pub(super) async fn flush(&self) -> Outcome {
         self.check(Access::Write)?;
         self.named_range()?;
+        let has_lost_a_write = self.session.has_lost_a_write.take();
         pause(self.delay(&(0..0))).await;
+        if has_lost_a_write {
+            return Err(self.io_error(Sense::WRITE_ERROR));
+        }
         self.persist(0..self.medium().store.capacity_bytes()).await?;
         self.tally().flushes.add(1);
         Ok(Done::default())
@@ -229,6 +233,21 @@ impl Task {
             self.session.dice.chance(faults.write_error_rate) || faults.is_bad(range, |bad| bad.writes);
         self.tally().io_errors.add(fails.into());
         fails
+    }
+
+    fn fail_write(&self, wanted_bytes: usize) -> Outcome {
+        if !self.faults.lacks_fua {
+            return Err(self.io_error(Sense::WRITE_ERROR));
+        }
+        self.session.has_lost_a_write.set(true);
+        Ok(Done::took(wanted_bytes))
+    }
+
+    fn io_error(&self, usual: Sense) -> Failure {
+        self.faults
+            .error_sense
+            .map_or(usual, |sense| Sense { key: (sense >> 16) as u8, code: sense as u16 })
+            .into()
     }
 
     /// Delays a change. If its connection has ended meanwhile, the change is dropped or lands late.

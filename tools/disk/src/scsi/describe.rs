@@ -148,7 +148,7 @@ pub(super) fn capacity(cdb: Cdb, store: &dyn Store, sector_bytes: u64) -> Done {
     Done::giving(data, cdb.field(10, 4))
 }
 
-pub(super) fn modes(cdb: Cdb) -> Outcome {
+pub(super) fn modes(cdb: Cdb, faults: &Faults) -> Outcome {
     const CHANGEABLE: u8 = 1;
     const SAVED: u8 = 3;
     const HAS_FUA: u8 = 0x10;
@@ -166,7 +166,8 @@ pub(super) fn modes(cdb: Cdb) -> Outcome {
         (0x3f, 0 | 0xff) => [caching, control].concat(),
         _ => return Err(Sense::INVALID_FIELD.into()),
     };
-    Ok(Done::giving([vec![3 + pages.len() as u8, 0, HAS_FUA, 0], pages].concat(), cdb.field(4, 1)))
+    let abilities = if faults.lacks_fua { 0 } else { HAS_FUA };
+    Ok(Done::giving([vec![3 + pages.len() as u8, 0, abilities, 0], pages].concat(), cdb.field(4, 1)))
 }
 
 /// A command that is served: its code, its service actions, and the bits that it heeds in the bytes after

@@ -87,6 +87,8 @@ pub(crate) struct Session {
     /// Our copy of the faults, and its version.
     faults: RefCell<(u64, Rc<Faults>)>,
     reported_host_error: Cell<bool>,
+    /// Whether the next flush has a lost write to tell of.
+    has_lost_a_write: Cell<bool>,
 }
 
 impl Session {
@@ -106,6 +108,7 @@ impl Session {
             dice: target.dice(),
             faults: RefCell::new((target.faults_version(), Rc::new(target.faults()))),
             reported_host_error: Cell::new(false),
+            has_lost_a_write: Cell::new(false),
         };
         (Rc::new(session), hung_up)
     }
@@ -227,7 +230,9 @@ impl Task {
             (op::READ_CAPACITY_10, _) | (op::SERVICE_ACTION_IN, action::READ_CAPACITY_16) => {
                 Ok(describe::capacity(cdb, store, self.faults.sector_bytes.into()))
             }
-            (op::MODE_SENSE_6, _) => self.check(Access::Read).and_then(|()| describe::modes(cdb)),
+            (op::MODE_SENSE_6, _) => {
+                self.check(Access::Read).and_then(|()| describe::modes(cdb, &self.faults))
+            }
             (op::MAINTENANCE_IN, action::REPORT_SUPPORTED_OPERATIONS) => describe::operations(cdb),
             (op::MAINTENANCE_IN, action::REPORT_TARGET_PORT_GROUPS) if has_alua => {
                 Ok(describe::port_groups(cdb, controllers, &self.faults))

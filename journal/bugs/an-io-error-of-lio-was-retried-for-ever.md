@@ -1,0 +1,24 @@
+# An I/O error of LIO was retried for ever
+
+Found by a tester (a model), in LIO's source and then on LIO itself.
+
+## How it showed
+
+One bad sector, or a full pool, hung its caller and then every node that needed the file. Nothing was logged.
+
+## Cause
+
+LIO reports every failure of its storage as NOT READY, 08/00. The initiator took any NOT READY for a state that passes. ABORTED COMMAND, BUSY and unit attentions were retried without end too.
+
+## Fix
+
+That sense is an I/O error, and blames no path. No list of senses can be whole, so there is also a rule for the rest (`iscsi/src/refusals.rs`): a command fails once it has been turned away for 10 s in which the disk served others.
+If the answer means "busy", that time is `--disk-command-timeout`, since overload must cost no error. A disk that serves nothing is in an outage. That is still waited out, and now logged once a minute.
+
+## Test
+
+`tools/disk/tests/failures.rs`: `a_bad_sector_gives_an_error_whatever_sense_the_disk_has_for_it`, and the one after it.
+
+## Cost
+
+LIO does not tell a full pool or a passing failure of its storage from a bad sector, so all three are I/O errors there.
