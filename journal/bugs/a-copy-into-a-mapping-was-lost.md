@@ -2,6 +2,8 @@
 
 **Open,** but [no longer for a `read` or a `stat` of the file](../decisions/mappers.md). A fix was undone, since it let any reader of a file stall other nodes and fail their `fsync`.
 
+A copy that is lost now [fails the next confirmation](../decisions/witnesses-of-dropped-pages.md), within the limits given there.
+
 ## How it showed
 
 Found by an independent tester of what programs see. One `process_vm_writev` filled a mapping of 8 MiB, while another node read one byte of the file each millisecond.

@@ -2,6 +2,8 @@
 
 **Open.** A fix was made and taken out again. It is [part of an older bug](read-into-a-mapping-was-lost.md).
 
+A copy that is lost now [fails the next confirmation](../decisions/witnesses-of-dropped-pages.md), within the limits given there.
+
 ## How it showed
 
 Found by an independent tester of what programs see. A job read from one volume into its mapping of a file on a second, while another node read that file. `msync` succeeded, and the file kept its old bytes.

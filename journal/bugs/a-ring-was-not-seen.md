@@ -2,6 +2,8 @@
 
 Open for a read that one of the kernel's workers makes for a ring that cannot be read, or that has reused the entry.
 
+A copy that is lost now [fails the next confirmation](../decisions/witnesses-of-dropped-pages.md), within the limits given there.
+
 ## How it showed
 
 Found by an independent tester of what programs see. A read by io_uring into a shared mapping waited, while another node read the mapped file. The read and `fsync` succeeded, and the file kept its old bytes. That was so

@@ -2,6 +2,8 @@
 
 Open for reads that do not reach the node, or whose caller it cannot look at.
 
+A copy that is lost now [fails the next confirmation](../decisions/witnesses-of-dropped-pages.md), within the limits given there.
+
 ## How it showed
 
 A node read into its mapping of a file and called `msync`, while another only read that file. The bytes were missing in 131 of 1,000 rounds.

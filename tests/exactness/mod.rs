@@ -16,6 +16,7 @@ mod fine_print;
 mod flags;
 mod foreign;
 mod lock_waits;
+mod lost_copies;
 mod mappings;
 mod names;
 mod one_inode;

@@ -5,8 +5,6 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use allmend_env::known_bug;
-
 use super::foreign::hold;
 use super::rig::{PAGE, read_write};
 use crate::common::{Farm, Mapping};
@@ -45,7 +43,7 @@ fn stored_byte(file: &File) -> u8 {
     byte[0]
 }
 
-fn expect_kept(meanwhile: impl FnOnce(&Scene)) {
+fn read_into_mapping(meanwhile: impl FnOnce(&Scene)) -> Scene {
     let scene = Scene::new();
     let (source, address) = (File::open(scene.farm.path(2, "source")).unwrap(), scene.mapping.address());
     // SAFETY: the start of the mapping, which nothing else uses.
@@ -57,9 +55,34 @@ fn expect_kept(meanwhile: impl FnOnce(&Scene)) {
         || source.read_exact_at(buffer, 0).unwrap(),
         || meanwhile(&scene),
     );
+    scene
+}
+
+fn is_kept(scene: &Scene) -> bool {
+    fs::read(scene.farm.path(1, "target")).unwrap().starts_with(b"pixels")
+}
+
+fn expect_kept(meanwhile: impl FnOnce(&Scene)) {
+    let scene = read_into_mapping(meanwhile);
     scene.mapping.sync();
-    assert!(fs::read(scene.farm.path(1, "target")).unwrap().starts_with(b"pixels"), "the read was lost");
-    drop(source);
+    assert!(is_kept(&scene), "the read was lost");
+    scene.finish();
+}
+
+fn expect_reported(meanwhile: impl FnOnce(&Scene)) {
+    let scene = read_into_mapping(meanwhile);
+    assert_eq!(scene.mapping.try_sync().is_ok(), is_kept(&scene), "the sync has not told the truth");
+    // The loss is reported once, so the program can try again.
+    scene.mapping.set(0, 1);
+    scene.mapping.sync();
+    scene.finish();
+}
+
+#[test]
+fn a_lost_read_comes_to_fail_another_nodes_sync_too() {
+    let scene = read_into_mapping(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
+    crate::common::wait_until("a sync to fail", || scene.there.sync_all().is_err());
+    assert!(scene.mapping.try_sync().is_err());
     scene.finish();
 }
 
@@ -88,26 +111,20 @@ fn a_pinned_page_stays_while_its_own_node_reads_it() {
 }
 
 #[test]
-fn a_pinned_page_stays_while_another_node_opens_its_file() {
-    known_bug("read-into-a-mapping-was-lost", "the read was lost", || {
-        expect_kept(|scene| drop(File::open(scene.farm.path(1, "target")).unwrap()));
-    });
+fn no_pinned_page_is_lost_quietly_while_another_node_opens_its_file() {
+    expect_reported(|scene| drop(File::open(scene.farm.path(1, "target")).unwrap()));
 }
 
 /// The kernel drops the page before it sends the request (`fuse_direct_io`).
 #[test]
-fn a_pinned_page_stays_while_other_bytes_of_it_are_written() {
-    known_bug("read-into-a-mapping-was-lost", "the read was lost", || {
-        expect_kept(|scene| scene.here.write_all_at(b"near", 2000).unwrap());
-    });
+fn no_pinned_page_is_lost_quietly_while_other_bytes_of_it_are_written() {
+    expect_reported(|scene| scene.here.write_all_at(b"near", 2000).unwrap());
 }
 
 /// The kernel drops every page, and sends no request (`fuse_file_mmap`).
 #[test]
-fn a_pinned_page_stays_while_its_file_is_mapped_once_more() {
-    known_bug("read-into-a-mapping-was-lost", "the read was lost", || {
-        expect_kept(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
-    });
+fn no_pinned_page_is_lost_quietly_while_its_file_is_mapped_once_more() {
+    expect_reported(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
 }
 
 #[test]

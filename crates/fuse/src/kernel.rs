@@ -287,6 +287,16 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Takes references to the cached pages of `inode` that these `parts` lie in, one each and [`HELD_PAGES_MAX`] at most.
+    /// It fills none. `None` if the inode cannot be reached.
+    fn hold_pages(
+        &self,
+        _inode: NodeId,
+        _parts: Vec<Range<u64>>,
+    ) -> LocalBoxFuture<'static, Option<Holding>> {
+        Box::pin(async { None })
+    }
+
     /// The kernel holds back no write-back and no read-ahead while fewer than this many are unanswered.
     fn background_max(&self) -> u64 {
         u16::MAX.into()
@@ -345,6 +355,26 @@ pub trait Kernel {
     fn page_bytes(&self) -> u64 {
         4096
     }
+}
+
+/// How many pages one [`HeldPages`] has room for.
+pub const HELD_PAGES_MAX: usize = 64;
+
+/// References to parts of pages, which show each change even after a page has left its file.
+pub trait HeldPages: std::any::Any {
+    /// What they hold now, one after the other.
+    fn contents(&self) -> Option<Vec<u8>>;
+
+    /// Puts `more` behind them. There must be some, and room for them.
+    fn append(&mut self, more: Box<dyn HeldPages>);
+}
+
+/// What [`Kernel::hold_pages`] has taken.
+pub struct Holding {
+    /// The parts that were present.
+    pub pages: Box<dyn HeldPages>,
+    /// The number of bytes of each part that was asked for: none if its page is absent.
+    pub lengths: Vec<usize>,
 }
 
 /// The attributes by which the kernel checks permissions.

@@ -45,8 +45,12 @@ while time.time() < end:
     wanted = b"AB"[reads % 2]
     assert os.preadv(direct, [mapping], reads % 2 * SIZE) == SIZE
     if mapping[::4096].count(wanted) != SIZE // 4096:
-        mapping.flush()
-        os.fsync(fd)
+        try:
+            mapping.flush()
+            os.fsync(fd)
+        except OSError:
+            print(f"read {reads} was lost, and the sync has said so")
+            os._exit(1)
         print(f"read {reads}: after msync and fsync, {SIZE - os.pread(fd, SIZE, 0).count(wanted)} bytes of the file are old")
         os._exit(1)
 print(reads, "reads, all whole")

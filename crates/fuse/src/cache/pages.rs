@@ -30,6 +30,7 @@ pub(super) use self::write_backs::WriteBacks;
 use super::inodes::{File, Inode};
 use super::pieces::{PIECES_MAX, Pieces};
 use super::pinners::Pinners;
+use super::witnesses::Witnesses;
 use super::zeroing::Readers;
 use super::{Cache, count};
 use crate::protocol::abi::NodeId;
@@ -66,6 +67,7 @@ pub struct Pages {
     /// Whether the kernel has ever written one back.
     pub were_written: Cell<bool>,
     pub pinners: Pinners,
+    pub witnesses: Witnesses,
     pub readers: Readers,
     pub pieces: Pieces,
     /// Held while they are written back for a reader.
@@ -193,6 +195,9 @@ pub struct Mapper(Rc<File>);
 impl Drop for Mapper {
     fn drop(&mut self) {
         self.0.pages().mappers.update(|count| count - 1);
+        if !self.0.is_mapped() {
+            self.0.pages().witnesses.dismiss();
+        }
     }
 }
 

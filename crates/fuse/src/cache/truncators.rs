@@ -153,6 +153,16 @@ impl Inode {
         self.sift_truncators();
     }
 
+    /// How far from their start these `bytes` are safe from every truncator.
+    pub(super) fn end_of_uncleared(&self, bytes: &Range<u64>) -> u64 {
+        let cleared_from = |it: &Rc<Truncator>| match &it.clears {
+            Clears::From(size) => Some(*size),
+            Clears::Hole(hole) => (bytes.start < hole.end).then_some(hole.start),
+            Clears::Written(_) => None,
+        };
+        self.truncators().iter().filter_map(cleared_from).fold(bytes.end, u64::min).max(bytes.start)
+    }
+
     /// The truncators that were asleep at the last look, perhaps on the page of a fill.
     pub(super) fn sleepers(&self) -> Vec<Rc<Truncator>> {
         self.truncators().into_iter().filter(|it| it.seen_asleep.get().is_some()).collect()
@@ -184,6 +194,9 @@ impl Cache {
     /// Notes that `thread` is being sent a reply after which it may clear pages.
     pub(super) fn add_truncator(&self, inode: &Inode, thread: u32, clears: Clears, holds_lock: bool) {
         inode.sift_truncators();
+        if let (Clears::From(size), Some(pages)) = (&clears, inode.file.pages.get()) {
+            pages.witnesses.cut(inode.id, *size);
+        }
         let (receipt, (is_watched, is_passed, seen_asleep, change)) =
             (self.receipts.expect(thread), Default::default());
         let is_overtaken = matches!(clears, Clears::Written(_)).into();

@@ -36,7 +36,8 @@ pub fn reply_for_any_inode(opcode: Opcode) -> Option<Reply> {
         Opcode::Opendir => open(opened::KEEP_CACHE),
         // Its close would wait for the file's write-backs, and on older kernels for its lock (`fuse_flush`).
         Opcode::Open => open(opened::KEEP_CACHE | opened::DIRECT_IO | opened::NO_FLUSH),
-        Opcode::Read | Opcode::Flush | Opcode::Syncfs => Some(Reply::Empty),
+        // Not a `READ`: an empty answer would fill a page with zeros.
+        Opcode::Flush | Opcode::Syncfs => Some(Reply::Empty),
         _ => None,
     }
 }

@@ -164,6 +164,7 @@ impl Adapter {
             .ok_or(Errno::IO)?;
         let changing = self.changing(&inode.file, Some(offset..offset + data.len() as u64)).await?;
         self.fs.write(&open.handle, WriteAt::Within(offset), data).await.map_err(errno)?;
+        self.cache.excuse_copy(&inode.file, offset, data);
         drop(changing);
         if self.succession.get().is_some() {
             // The tables know of no stake in this: the file has no pages, and the call is a read of another.

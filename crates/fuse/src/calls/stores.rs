@@ -81,6 +81,7 @@ impl Adapter {
         let (mut saves, mut sending) = (FuturesUnordered::new(), None);
         loop {
             beside(&mut saves, sleep(PAUSE)).await;
+            self.look_for_lost_copies();
             if self.handles.mappers().is_empty() {
                 self.cache.kernel.expect_no_dirty_pages();
             }
@@ -145,7 +146,10 @@ impl Adapter {
         let save = spawn(async move {
             // The stores may refer to what has been written to other files, as an index does to its log.
             _ = this.fs.sync().await;
-            let collected = this.collect_stores_of(&file, thread).await;
+            let mut collected = this.collect_stores_of(&file, thread).await;
+            if this.record_lost_copies(&open, true).await != Ok(false) {
+                collected = Err(Errno::IO);
+            }
             _ = this.fs.flush(&open.handle).await;
             collected.and(this.fs.expect_not_stopped().map_err(errno))
         });
@@ -222,7 +226,11 @@ impl Adapter {
             let are_sent = self.cache.kernel.send_dirty_pages_of(inode.id, WHOLE_FILE, true).await;
             self.take_stores(inode, are_sent).await
         };
-        join_all(mappers.iter().map(|(inode, _)| collect(inode))).await.into_iter().collect()
+        join_all(mappers.iter().map(|(inode, _)| collect(inode)))
+            .await
+            .into_iter()
+            .collect::<Result<(), _>>()?;
+        self.expect_no_lost_copies().await
     }
 
     fn mappers_with_pages(&self) -> Vec<(Rc<Inode>, Rc<OpenFile>)> {

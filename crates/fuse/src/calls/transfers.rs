@@ -83,6 +83,7 @@ impl Adapter {
     async fn fill(&self, inode: &Rc<Inode>, open: &OpenFile, bytes: Range<u64>, request: &Request) -> Answer {
         let (file, length) = (&inode.file, (bytes.end - bytes.start) as usize);
         let expect_wanted = || if self.interrupts.is_abandoned(request) { Err(Errno::INTR) } else { Ok(()) };
+        self.cache.replace_witnesses(inode, bytes.clone());
         expect_wanted()?;
         let (fill, arrived) = (self.cache.begin_fill(inode, bytes.clone(), request.header.unique), now());
         file.pages().readers.add(request.header.thread);
@@ -243,6 +244,7 @@ impl Adapter {
         offset: u64,
         data: &[u8],
     ) -> Result<(), Errno> {
+        Box::pin(self.cache.witness(inode, offset, data)).await;
         failpoint("fuse.write_mapped.before_write").await;
         inode.file.pages().were_written.set(true);
         let at =

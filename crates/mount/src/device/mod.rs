@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 pub mod board;
+mod held_pages;
 pub mod notifier;
 mod order;
 pub mod own_calls;
@@ -27,8 +28,8 @@ use allmend_fuse::protocol::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use allmend_fuse::protocol::notification::Notification;
 use allmend_fuse::protocol::reply::Reply;
 use allmend_fuse::{
-    Buffer, Check, Credentials, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Transfer, Walker,
-    Write, WriteCall,
+    Buffer, Check, Credentials, Holding, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Transfer,
+    Walker, Write, WriteCall,
 };
 use bytes::Bytes;
 use futures::FutureExt;
@@ -382,6 +383,10 @@ impl Kernel for Device {
         waits: bool,
     ) -> LocalBoxFuture<'static, bool> {
         self.own_calls.write_back(inode, bytes, waits).boxed_local()
+    }
+
+    fn hold_pages(&self, inode: NodeId, parts: Vec<Range<u64>>) -> LocalBoxFuture<'static, Option<Holding>> {
+        self.own_calls.hold_pages(inode, parts).boxed_local()
     }
 
     fn background_max(&self) -> u64 {

@@ -20,12 +20,13 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, Weak};
 
 use allmend_fuse::protocol::abi::NodeId;
-use allmend_fuse::{Generations, OWN_NAME_BYTES, Rights};
+use allmend_fuse::{Generations, Holding, OWN_NAME_BYTES, Rights};
 use futures::FutureExt;
 use futures::future::{self, LocalBoxFuture};
 use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 use rustix::io::Errno;
 
+use super::held_pages::{GROUP, Pipe};
 use crate::apart::{ClosedApart, apart};
 use crate::mountpoint::spare::clone_mount;
 use crate::mountpoint::{Connection, MountTable};
@@ -206,6 +207,24 @@ impl OwnCalls {
         waits: bool,
     ) -> impl Future<Output = bool> + use<> {
         self.call_on(inode, move |file| write_back(file, bytes, waits))
+    }
+
+    /// See [`Kernel::hold_pages`](allmend_fuse::Kernel::hold_pages).
+    pub fn hold_pages(
+        &self,
+        inode: NodeId,
+        parts: Vec<Range<u64>>,
+    ) -> impl Future<Output = Option<Holding>> + use<> {
+        let inode = self.handle(inode);
+        let hold = move |shared: &Shared| {
+            let (file, pipe, mut lengths) = (shared.reach(inode)?, Pipe::for_pages()?, None);
+            // The file and the pipe are opened anew through `/proc/self`, which shows the table of the process.
+            let take = |_: &OwnedFd| lengths.replace(pipe.take(open_to_read(&file)?, &parts)?).map(drop);
+            shared.call_apart(GROUP.as_ref().unwrap_or(&file), take);
+            Some((pipe, lengths?))
+        };
+        self.spawn(hold)
+            .map(|(_, held)| held.map(|(pipe, lengths)| Holding { pages: Box::new(pipe), lengths }))
     }
 
     /// Starts a `call` that may wait for long. The result is whether it was made, and has succeeded.
@@ -399,7 +418,8 @@ fn read_nothing(file: &OwnedFd, bytes: Range<u64>) -> Option<()> {
         let is_noticed = || {
             // SAFETY: nothing is mapped at address 0, and the kernel stops at the first page that it cannot have.
             let count = unsafe { libc::pread(file.as_raw_fd(), std::ptr::null_mut(), length, offset as _) };
-            count == 0 || std::io::Error::last_os_error().raw_os_error() == Some(libc::EFAULT)
+            count == 0
+                || matches!(std::io::Error::last_os_error().raw_os_error(), Some(libc::EFAULT | libc::EACCES))
         };
         // The first may instead report a write-back that has failed. Programs hear of that from the node.
         (is_noticed() || is_noticed()).then_some(())
@@ -424,7 +444,7 @@ pub(super) fn open_handle(place: impl AsFd, (inode, generation): FileHandle) -> 
 }
 
 /// Anybody may ask for a file's handle.
-fn inode_of(file: &OwnedFd) -> Option<NodeId> {
+pub(super) fn inode_of(file: &OwnedFd) -> Option<NodeId> {
     let (mut handle, mut mount) = ([12u32, 0, 0, 0, 0], 0 as libc::c_int);
     // SAFETY: `handle` is a whole `file_handle`, and it and `mount` outlive the call.
     let outcome = unsafe {

@@ -91,6 +91,9 @@ impl Adapter {
     /// Makes everything durable that programs have done. It may be cancelled.
     async fn save_everything(&self, succession: &Succession) -> allmend_fs::Result<()> {
         self.fall_quiet(succession).await;
+        let this = self.this.upgrade().expect("it is in use");
+        // The successor gets no witnesses. A loss is recorded in its file, and reported from there.
+        _ = spawn(async move { this.expect_no_lost_copies().await }).await;
         let fs = self.fs.clone();
         spawn(async move { fs.sync().await }).await?;
         for (number, file) in self.open_by_number(succession) {

@@ -1,0 +1,109 @@
+//! References to pages of the node's own mount. A `splice` from a file puts the cached page itself in a pipe.
+
+#![allow(unsafe_code)]
+
+use std::any::Any;
+use std::ops::Range;
+use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
+use std::sync::{LazyLock, Mutex};
+
+use allmend_fuse::{HELD_PAGES_MAX, HeldPages};
+use rustix::buffer::spare_capacity;
+use rustix::fs::{Advice, Mode, OFlags};
+use rustix::io::Errno;
+use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, tee};
+
+/// A group of fanotify, for [`unheard`]. A node that may not have one has no read gate either.
+pub static GROUP: LazyLock<Option<OwnedFd>> =
+    LazyLock::new(|| crate::watchdog::gate::new_group(libc::FAN_CLASS_NOTIF).ok());
+
+/// The pipe through which the others are read. It is made before the first of them, so that no read lacks a descriptor.
+static VIEW: Mutex<Option<Pipe>> = Mutex::new(None);
+
+pub struct Pipe {
+    exit: OwnedFd,
+    entry: OwnedFd,
+}
+
+impl Pipe {
+    pub fn for_pages() -> Option<Self> {
+        let mut view = VIEW.lock().expect("nothing panics with it");
+        *view = view.take().or_else(Self::new);
+        view.as_ref().and_then(|_| Self::new())
+    }
+
+    fn new() -> Option<Self> {
+        let (exit, entry) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK).ok()?;
+        fcntl_setpipe_size(&entry, capacity_bytes()).ok()?;
+        Some(Self { exit, entry })
+    }
+
+    /// Takes these parts of `pages` from `file`, and gives the number of bytes of each. It uses no other descriptor of
+    /// its thread but [`GROUP`].
+    pub fn take(&self, file: OwnedFd, pages: &[Range<u64>]) -> Option<Vec<usize>> {
+        let (path, how) =
+            (format!("/proc/self/fd/{}", self.entry.as_raw_fd()), OFlags::NONBLOCK | OFlags::CLOEXEC);
+        let entry = rustix::fs::open(path, how | OFlags::WRONLY, Mode::empty()).ok()?;
+        let file = unheard(&file).unwrap_or(file);
+        rustix::fs::fadvise(&file, 0, None, Advice::Random).ok()?;
+        let take = |page: &Range<u64>| {
+            let (mut offset, length) = (page.start, (page.end - page.start) as usize);
+            match splice(&file, Some(&mut offset), &entry, None, length, SpliceFlags::NONBLOCK) {
+                // The page is absent, and the node fills none for a call of its own.
+                Err(Errno::ACCESS) => Some(0),
+                taken => taken.ok(),
+            }
+        };
+        pages.iter().map(take).collect()
+    }
+}
+
+impl HeldPages for Pipe {
+    fn contents(&self) -> Option<Vec<u8>> {
+        let view = VIEW.lock().expect("nothing panics with it");
+        let view = view.as_ref()?;
+        let length = tee(&self.exit, &view.entry, capacity_bytes(), SpliceFlags::NONBLOCK).ok()?;
+        let mut contents = Vec::with_capacity(length);
+        rustix::io::read(&view.exit, spare_capacity(&mut contents)).ok()?;
+        Some(contents)
+    }
+
+    fn append(&mut self, more: Box<dyn HeldPages>) {
+        let more = (more as Box<dyn Any>).downcast::<Self>().expect("all pages are held in pipes");
+        splice(&more.exit, None, &self.entry, None, capacity_bytes(), SpliceFlags::NONBLOCK)
+            .expect("one pipe has pages, and the other has room");
+    }
+}
+
+fn capacity_bytes() -> usize {
+    HELD_PAGES_MAX * rustix::param::page_size()
+}
+
+/// Another descriptor of `file`, whose reads pass the read gate: write-backs must go on while that is shut. The kernel
+/// makes such a one for each event of fanotify (`FMODE_NONOTIFY`).
+fn unheard(file: &OwnedFd) -> Option<OwnedFd> {
+    /// So that every event is of this file.
+    static TURN: Mutex<()> = Mutex::new(());
+    let (group, _turn) = (GROUP.as_ref()?.as_raw_fd(), TURN.lock());
+    // SAFETY: the call is given no path.
+    let mark =
+        |how| unsafe { libc::fanotify_mark(group, how, libc::FAN_OPEN, file.as_raw_fd(), std::ptr::null()) };
+    let next = || {
+        // SAFETY: an event consists of integers, the kernel writes no more than one, and has just made its descriptor.
+        unsafe {
+            let mut event: libc::fanotify_event_metadata = std::mem::zeroed();
+            let bytes = libc::read(group, (&raw mut event).cast(), size_of_val(&event));
+            (bytes > 0 && event.fd >= 0).then(|| OwnedFd::from_raw_fd(event.fd))
+        }
+    };
+    mark(libc::FAN_MARK_ADD);
+    drop(rustix::fs::open(
+        format!("/proc/thread-self/fd/{}", file.as_raw_fd()),
+        OFlags::NONBLOCK | OFlags::CLOEXEC,
+        Mode::empty(),
+    ));
+    mark(libc::FAN_MARK_REMOVE);
+    // Each event keeps its mount busy, so none may stay. That of a program may have come too late for an earlier turn.
+    let inode = super::own_calls::inode_of(file);
+    std::iter::from_fn(next).filter(|opened| super::own_calls::inode_of(opened) == inode).last()
+}

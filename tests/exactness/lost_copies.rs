@@ -1,0 +1,48 @@
+//! Plain stores must never be taken for a copy into a dropped page. `pins` has the copies that are.
+
+use std::fs::{self, File};
+use std::os::unix::fs::FileExt;
+
+use rustix::fs::{FallocateFlags, fallocate};
+
+use super::rig::{PAGE, beside, read_write};
+use crate::common::{Farm, Mapping};
+
+#[test]
+fn stores_to_more_pages_than_a_node_keeps_fail_no_sync() {
+    const LEN: usize = 48 << 20;
+    let farm = Farm::new(1);
+    File::create(farm.path(0, "file")).unwrap().set_len(LEN as u64).unwrap();
+    let mapping = Mapping::new(&read_write(&farm.path(0, "file")), LEN, true);
+    for round in 1..=2 {
+        (0..LEN).step_by(PAGE).for_each(|offset| mapping.set(offset, round));
+        mapping.sync();
+    }
+    drop(mapping);
+    farm.finish();
+}
+
+#[test]
+fn stores_beside_every_kind_of_drop_fail_no_sync() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "file"), [0; 4 * PAGE]).unwrap();
+    let file = read_write(&farm.path(0, "file"));
+    let mapping = Mapping::new(&file, 4 * PAGE, true);
+    let store = |_| mapping.set(0, mapping.get(0).wrapping_add(1));
+    beside(1, store, || {
+        for round in 1..=100 {
+            (1..4).for_each(|page| mapping.set(page * PAGE + 2000, round));
+            match round % 5 {
+                0 => drop(File::open(farm.path(1, "file")).unwrap()),
+                1 => drop(Mapping::new(&file, PAGE, false)),
+                2 => file.write_all_at(&[round], 100).unwrap(),
+                3 => fallocate(&file, FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE, 5000, 2000)
+                    .unwrap(),
+                _ => [2 * PAGE + 10, 4 * PAGE].iter().for_each(|size| file.set_len(*size as u64).unwrap()),
+            }
+            mapping.sync();
+        }
+    });
+    drop((mapping, file));
+    farm.finish();
+}
