@@ -96,3 +96,35 @@ fn a_punch_that_stalls_with_the_file_locked_keeps_the_lock_until_its_reply() {
 fn a_punch_that_stalls_after_making_its_hole_keeps_the_lock_until_its_reply() {
     stall_a_punch(&[("fuse.allocate.after_change", Duration::from_secs(4))]);
 }
+
+#[test]
+fn an_append_after_another_nodes_truncate_and_a_fault_do_not_stop_each_other() {
+    use std::io::Write;
+    let farm = Farm::new(2);
+    let node = farm.node(0);
+    let mut log = File::options().append(true).create(true).open(node.path("log")).unwrap();
+    let (lines, to_write) = std::sync::mpsc::channel::<usize>();
+    let (written, thread) = std::sync::mpsc::channel();
+    let appender = std::thread::spawn(move || {
+        for length in to_write {
+            log.write_all(&vec![7; length]).unwrap();
+            written.send(rustix::thread::gettid().as_raw_nonzero()).unwrap();
+        }
+    });
+    let [_, id] = [5000; 2].map(|length| lines.send(length).map(|()| thread.recv().unwrap()).unwrap());
+    let mapping = Mapping::new(&File::open(node.path("log")).unwrap(), PAGE, false);
+    read_write(&farm.path(1, "log")).set_len(1000).unwrap();
+    let append = || {
+        lines.send(10).unwrap();
+        let state = || fs::read_to_string(format!("/proc/self/task/{id}/stat")).unwrap();
+        wait_until("the append to wait for the page", || state().contains(") D "));
+    };
+    assert!(
+        super::foreign::hold(&node, "fuse.read.begin", || mapping.can_be_read(), append),
+        "the fault failed"
+    );
+    drop((lines, mapping));
+    appender.join().unwrap();
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), [7; 1010]);
+    farm.finish();
+}

@@ -31,6 +31,7 @@ use super::inodes::{File, Inode};
 use super::pages::PATIENCE;
 use super::receipts::{Receipt, WAIT_MAX};
 use crate::kernel::Sight;
+use crate::protocol::notification::Notification;
 
 /// No truncator is waited for longer than this, which is what a recovery may take.
 const OUTLAST_MAX: Duration = Duration::from_secs(30);
@@ -310,6 +311,7 @@ impl Cache {
                     () = cache.follow(&inode, &truncator) => {}
                     () = cache.take_lock_after(&inode, &truncator), if truncator.holds_lock => {}
                     () = cache.find_asleep_elsewhere(&truncator), if !truncator.is_own => {}
+                    () = cache.find_writer_in_later_call(&inode, &truncator) => {}
                 }
             }
             truncator.receipt.leave();
@@ -334,6 +336,25 @@ impl Cache {
             let is_in_doubt = !truncator.is_sure_to_tell() && truncator.seen_asleep.get().is_some();
             if is_in_doubt && self.kernel.has_gone_on(truncator.receipt.thread()).await {
                 return;
+            }
+        }
+    }
+
+    /// Ready once a writer whose bytes have been cut off is asleep, though none of their pages is left. In its own call it
+    /// could sleep only on those. Its next write sends no request while it waits for the last page, and has the inode's lock.
+    async fn find_writer_in_later_call(&self, inode: &Inode, truncator: &Truncator) {
+        let Clears::Written(written) = &truncator.clears else { return std::future::pending().await };
+        let first_page = written.start - written.start % self.kernel.page_bytes();
+        // The kernel adds no page past its size.
+        let is_cut_off = async || self.size_of(inode).await.is_some_and(|size| size <= first_page);
+        loop {
+            sleep(PATIENCE).await;
+            if truncator.seen_asleep.get().is_some() && is_cut_off().await {
+                self.kernel.notify(Notification::DropPages(inode.id, first_page..written.end)).await;
+                let sight = self.kernel.look_at(truncator.receipt.thread()).await;
+                if matches!(sight, Sight::Blocked) && is_cut_off().await {
+                    return;
+                }
             }
         }
     }
