@@ -1,6 +1,6 @@
 # The close of a direct descriptor of io_uring confirmed nothing
 
-Open for `O_DIRECT` by a caller that the node may not trace.
+This stayed open for a while, for `O_DIRECT` by a caller that the node may not trace. Each such write is now confirmed, at the cost of a commit, whether or not it is a ring's.
 
 ## How it showed
 

@@ -623,11 +623,10 @@ fn a_direct_write_through_a_direct_descriptor_survives_a_node_that_cannot_trace_
     if is_left_to_another_process() {
         return;
     }
-    allmend_env::known_race("a-rings-close-confirmed-nothing", "the closed file", || {
-        expect_confirmed_on(farm_that_cannot_trace(), b"pixels", |ring, farm| {
-            open_directly_with(ring, farm, libc::O_CREAT | libc::O_DIRECT | libc::O_NONBLOCK);
-            write_directly(ring, b"pixels");
-        });
+
+    expect_confirmed_on(farm_that_cannot_trace(), b"pixels", |ring, farm| {
+        open_directly_with(ring, farm, libc::O_CREAT | libc::O_DIRECT | libc::O_NONBLOCK);
+        write_directly(ring, b"pixels");
     });
 }
 

@@ -54,6 +54,8 @@ pub struct Features {
     pub copies_raise_size: bool,
     /// Whether `io_uring` may continue a short read at the offset where that began. See `calls/rereads.rs`.
     pub rereads_from_start: bool,
+    /// Whether a ring's operation at offset -1 may leave the position where it was. See `calls/positions.rs`.
+    pub keeps_position: bool,
     /// After how many pages of its buffer a write is cut, if that can happen to one of up to 1 MiB (`fuse_get_user_pages`).
     pub cuts_writes_at_pages: Option<u16>,
 }
@@ -74,6 +76,7 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
         drops_after_write_back: minor >= 44,
         copies_raise_size: minor >= 36 && !oldest_kernel,
         rereads_from_start: (40..46).contains(&minor),
+        keeps_position: minor < 46,
         cuts_writes_at_pages: (pages < enough).then_some(pages),
     })
 }

@@ -2,6 +2,7 @@
 //!
 //! On the kernels of `calls/rereads.rs`, an operation at offset -1 leaves the descriptor's position where it was
 //! (`fuse_direct_IO`, `kiocb_done`), and no reply can move it. The next would overwrite the first, or read its bytes again.
+//! On older kernels that holds for a write with `O_DIRECT`.
 //! So a request that goes back into the bytes just transferred fails with `ESPIPE`, if it is seen to be of such an operation.
 //! Not with `EOPNOTSUPP`, after which libuv would make the call without a ring, at the same wrong position.
 //!

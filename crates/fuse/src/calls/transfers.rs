@@ -197,10 +197,11 @@ impl Adapter {
         if self.cache.features.rereads_from_start && has(libc::O_DIRECT) {
             Box::pin(self.refuse_rewrite(&open.rereads, thread)).await?;
         }
-        if self.cache.features.rereads_from_start
+        if self.cache.features.keeps_position
             && open.rereads.written.contains(offset)
             && !has(libc::O_APPEND)
-            && (has(libc::O_DIRECT) || self.is_by_ring_worker(&open, thread))
+            && (has(libc::O_DIRECT)
+                || self.cache.features.rereads_from_start && self.is_by_ring_worker(&open, thread))
         {
             Box::pin(self.refuse_if_by_position(&open, thread, (offset, size), true)).await?;
         }

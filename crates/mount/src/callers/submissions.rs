@@ -4,9 +4,15 @@
 //! that have long ended, and may have lost the one that is under way. So these are only candidates.
 
 use std::ops::Range;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, MetadataExt};
+
+use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
+use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
 use crate::callers::syscall::{Memory, hex, maps};
 
+const RING_NAME: &str = "anon_inode:[io_uring]";
 /// `IORING_OFF_SQES`.
 const ENTRIES_OFFSET: u64 = 0x1000_0000;
 /// The size of an `iocb`, and of a ring's entry. A ring with entries of twice that shows some that make no sense.
@@ -55,7 +61,7 @@ pub struct Submissions {
     pub all: Vec<Submission>,
     /// Those of rings that look idle. That proves nothing: a message or a multishot operation adds completions.
     pub ended: Vec<Submission>,
-    /// Whether there may be more: too many to read, or in a ring that cannot be read, as none can before Linux 6.10.
+    /// Whether there may be more: too many to read, or in a ring that cannot be read.
     pub has_hidden: bool,
 }
 
@@ -79,8 +85,13 @@ pub fn of_rings(thread: u32, is_in_a_ring: bool, memory: &Memory) -> Option<Subm
     let mut found = Submissions { has_hidden: rings.is_empty(), ..Default::default() };
     let mut all_look_idle = true;
     for (ring, addresses) in rings {
-        let entries = memory.read(addresses.start, (addresses.end - addresses.start) as usize);
-        let counters = parts_at(&maps, 0).find(|it| it.0 == ring).and_then(|it| memory.read(it.1.start, 16));
+        let read = |address, offset, length| {
+            memory
+                .read(address, length)
+                .or_else(|| read_by_descriptor(thread, ring.parse().ok()?, offset, length))
+        };
+        let entries = read(addresses.start, ENTRIES_OFFSET, (addresses.end - addresses.start) as usize);
+        let counters = parts_at(&maps, 0).find(|it| it.0 == ring).and_then(|it| read(it.1.start, 0, 16));
         let looks_idle = counters.is_some_and(|it| looks_idle(&it));
         let list = if looks_idle { &mut found.ended } else { &mut found.all };
         list.extend(entries.iter().flat_map(|it| it.chunks_exact(ENTRY_BYTES)).filter_map(from_entry));
@@ -92,6 +103,35 @@ pub fn of_rings(thread: u32, is_in_a_ring: bool, memory: &Memory) -> Option<Subm
         found.all = std::mem::take(&mut found.ended);
     }
     Some(found)
+}
+
+/// Reads the part at `offset` of the ring with the inode `ino` by mapping it here. Before Linux 6.10 `/proc` shows none of it.
+#[allow(unsafe_code)]
+fn read_by_descriptor(thread: u32, ino: u64, offset: u64, length: usize) -> Option<Vec<u8>> {
+    // Only a ring is asked for its attributes: any other file may be one of ours.
+    let is_the_ring = |entry: &std::fs::DirEntry| {
+        std::fs::read_link(entry.path()).is_ok_and(|it| it.as_os_str() == RING_NAME)
+            && std::fs::metadata(entry.path()).is_ok_and(|it| it.ino() == ino)
+    };
+    let number =
+        std::fs::read_dir(format!("/proc/{thread}/fd")).ok()?.flatten().find(is_the_ring)?.file_name();
+    let status = String::from_utf8_lossy(&crate::callers::procfs::read(thread, "status")?).into_owned();
+    let process = status.lines().find_map(|line| line.strip_prefix("Tgid:")?.trim().parse().ok())?;
+    let process = pidfd_open(Pid::from_raw(process)?, PidfdFlags::empty()).ok()?;
+    let ring = pidfd_getfd(process, number.to_str()?.parse().ok()?, PidfdGetfdFlags::empty()).ok()?;
+    // The program may have given that number to another file meanwhile.
+    let own_name = format!("/proc/self/fd/{}", ring.as_raw_fd());
+    std::fs::read_link(own_name).ok().filter(|it| it.as_os_str() == RING_NAME)?;
+    let copy = std::fs::File::from(rustix::fs::memfd_create("ring", rustix::fs::MemfdFlags::CLOEXEC).ok()?);
+    // SAFETY: the kernel chooses the address. Only it reads there, so a missing page gives an error and no signal.
+    unsafe {
+        let start =
+            mmap(std::ptr::null_mut(), length, ProtFlags::READ, MapFlags::SHARED, &ring, offset).ok()?;
+        libc::write(copy.as_raw_fd(), start, length);
+        munmap(start, length).ok()?;
+    }
+    let mut bytes = vec![0; length];
+    copy.read_exact_at(&mut bytes, 0).ok().map(|()| bytes)
 }
 
 fn parts_at(maps: &str, offset: u64) -> impl Iterator<Item = (&str, Range<u64>)> {
@@ -110,7 +150,7 @@ fn ring_mapped_by(line: &str, wanted: u64) -> Option<(&str, Range<u64>)> {
         return None;
     };
     let (start, end) = addresses.split_once('-')?;
-    (name == "anon_inode:[io_uring]" && hex(offset)? == wanted).then_some((ino, hex(start)?..hex(end)?))
+    (name == RING_NAME && hex(offset)? == wanted).then_some((ino, hex(start)?..hex(end)?))
 }
 
 fn field<const N: usize>(entry: &[u8], at: usize) -> [u8; N] {
@@ -160,4 +200,26 @@ fn from_entry(entry: &[u8]) -> Option<Submission> {
         address: u64::from_ne_bytes(field(entry, 16)),
         count: u32::from_ne_bytes(field(entry, 24)).into(),
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    #[allow(unsafe_code)]
+    fn a_ring_is_read_through_its_descriptor() {
+        // A `struct io_uring_params`.
+        let mut layout = [0u32; 30];
+        // SAFETY: the kernel stores only to `layout`.
+        let ring = unsafe { libc::syscall(libc::SYS_io_uring_setup, 8, &raw mut layout) };
+        if ring < 0 {
+            return allmend_env::skipped("there is no io_uring here");
+        }
+        let ino = std::fs::metadata(format!("/proc/self/fd/{ring}")).unwrap().ino();
+        let (queues, place_of_its_size) =
+            (read_by_descriptor(std::process::id(), ino, 0, 512).unwrap(), layout[13]);
+        assert_eq!(u32::from_ne_bytes(field(&queues, place_of_its_size as usize)), 8);
+        assert_eq!(read_by_descriptor(std::process::id(), ino, ENTRIES_OFFSET, 512), Some(vec![0; 512]));
+    }
 }

@@ -129,7 +129,8 @@ pub fn uses_direct_descriptor(write: &Write) -> bool {
     let (thread, memory) = (write.thread, Memory::of(write.thread));
     let call = registers_of_waiter(thread);
     if !is_in_a_ring(thread, call) {
-        return false;
+        // A caller that may not be traced may be in a ring all the same.
+        return call.is_none() && read(thread, "syscall").is_none();
     }
     let Some(seen) = submissions(thread, call, &memory).filter(|seen| !seen.has_hidden) else { return true };
     let is_write = |entry: &&Submission| entry.operation == Operation::Write;
