@@ -217,7 +217,7 @@ impl OwnCalls {
     ) -> impl Future<Output = Option<Holding>> + use<> {
         let inode = self.handle(inode);
         let hold = move |shared: &Shared| {
-            let (file, pipe, mut lengths) = (shared.reach(inode)?, Pipe::for_pages()?, None);
+            let (file, pipe, mut lengths) = (shared.reach_by_spare(inode)?, Pipe::for_pages()?, None);
             // The file and the pipe are opened anew through `/proc/self`, which shows the table of the process.
             let take = |_: &OwnedFd| lengths.replace(pipe.take(open_to_read(&file)?, &parts)?).map(drop);
             shared.call_apart(GROUP.as_ref().unwrap_or(&file), take);
@@ -295,6 +295,13 @@ impl Shared {
 
     fn reach(&self, inode: FileHandle) -> Option<Arc<OwnedFd>> {
         self.reach_by(inode, true)
+    }
+
+    /// For a call that can come by the clock, and so must not keep the mount busy if there is a spare.
+    fn reach_by_spare(&self, handle @ (inode, _): FileHandle) -> Option<Arc<OwnedFd>> {
+        let spare = self.state().spare.upgrade();
+        let file = spare.and_then(|root| by_handle(&root, handle).or_else(|| by_name(&root, inode)));
+        file.map(Arc::new).or_else(|| self.reach(handle))
     }
 
     fn reach_by(&self, handle @ (inode, _): FileHandle, may_look_up: bool) -> Option<Arc<OwnedFd>> {
