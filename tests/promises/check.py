@@ -121,7 +121,7 @@ class Run:
         os.makedirs(f"{directory}/calls")
         self.events, self.nodes = open(f"{directory}/events", "w", buffering=1), [Node(self, i) for i in range(opts.nodes)]
         self.scene = SCENE(self, opts.faults)
-        self.event("scene", also=SCENE.also, rejoins=SCENE.rejoins, is_limited=SCENE.is_limited, is_lazy="--lazy-names" in opts.mount_with)
+        self.event("scene", also=SCENE.also, rejoins=SCENE.rejoins, is_limited=SCENE.is_limited)
 
     def event(self, what, **facts): self.events.write(json.dumps(dict(what=what, at=now(), **facts)) + "\n")
     def disk(self, verb, *args, directory="disk"): return sh(ALLMEND, "disk", verb, "--dir", f"{self.dir}/{directory}", *args).stdout
@@ -290,7 +290,7 @@ if __name__ == "__main__":
                                       ("seed", random.randrange(1 << 30), int, "fixes the faults, but not the timing"), ("pace", 1, float, "clients nap this many times as long"),
                                       ("calm", 1, float, "the time between faults, likewise"), ("client-kills", 1.5, float, "a second"), ("preset", "nasty", str, "the disk's"),
                                       ("faults", FAULTS, items, ",".join(dict.fromkeys(FAULTS))), ("jobs", None, items, ",".join(plan(4))), ("local", None, items, "see above"),
-                                      ("mount-with", [], items, "more options for every node, as in --mount-with=--lazy-names")]:
+                                      ("mount-with", [], items, "more options for every node, as in --mount-with=--birth-times")]:
         parser.add_argument(f"--{name}", default=default, type=kind, help=text)
     parser.add_argument("--judge", action="store_true"), parser.add_argument("--keep-disk", action="store_true"), parser.add_argument("--scene", choices=SCENES)
     opts = parser.parse_args()

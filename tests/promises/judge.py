@@ -292,7 +292,7 @@ def judge(directory):
         struck[m] = cause["start"]
         safe[m] = NEVER if cause["kind"] == "restart" and not e["code"] else cause["start"] - LOSS
         while (earlier := [f["start"] - LOSS for f in during(safe[m], struck[m], 1) if f["start"] - LOSS < safe[m] < NEVER and f is not cause and (m in f["mounts"] or not f["mounts"])]): safe[m] = min(earlier)
-    rejoins, is_limited, is_lazy = (bool(events["scene"] and events["scene"][0].get(it)) for it in ("rejoins", "is_limited", "is_lazy"))
+    rejoins, is_limited = (bool(events["scene"] and events["scene"][0].get(it)) for it in ("rejoins", "is_limited"))
     takeovers = successors.takeovers(events, faults, note)
     for t in takeovers: struck[t.name], safe[t.name], gone[t.name] = t.start, t.start - LOSS, t.at
     for e in events["lost"]:
@@ -334,7 +334,7 @@ def judge(directory):
             c.failing, c.end, c.firm = dying or any(f["start"] < c.t1 and c.t0 < f["at"] for f in own), c.t1, NEVER
             c.last = c.op in ("read", "fresh") and c.t0 < ended and abs(c.t1 - ended) < 0.2  # under way as its node ended
             if c.op in CHANGES:
-                c.confirmed = (c.op in SURE or rejoins and not is_lazy and c.op in successors.DURABLE) and not c.err
+                c.confirmed = (c.op in SURE or rejoins and c.op in successors.DURABLE) and not c.err
                 if not c.err and (c.confirmed or c.t1 < safe.get(mount, NEVER)): c.firm = c.t1
                 if c.err and dying and c.err not in jobs.ANSWERS: c.end = max(c.t1, gone.get(mount, ended + 5))
                 if not c.err and not c.confirmed: unconfirmed.append(c)

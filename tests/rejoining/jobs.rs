@@ -8,7 +8,7 @@ const LOSE: &str = "def lose():
 ";
 
 /// Starts a job in which one process calls `lose`, and returns when it has and is at its next pause.
-fn loser(rig: &Rig, script: &str) -> Job {
+pub fn loser(rig: &Rig, script: &str) -> Job {
     rig.put("lost", "old");
     let job = rig.start_job(0, &format!("{LOSE}{script}"));
     job.wait_for_log("at open");
@@ -95,24 +95,6 @@ open(GO + '.child', 'w'); ending(early)",
     // The list must outlive the node that made it.
     rig.upgrade();
     job.expect(&["late: EIO", "step: EIO", "early: EIO"]);
-    rig.finish();
-}
-
-#[test]
-fn a_script_fails_whose_step_has_exited_with_a_rename_that_is_lost() {
-    let rig = Rig::new(&["--lazy-names"]);
-    rig.shell("mkdir 0/own; touch 0/own/a");
-    let job = rig.job(
-        "pause(); subprocess.run(['mv', 'own/a', 'own/b'], check=True); pause('moved')
-ending(child(lambda: attempt('next', lambda: put('own/done'))))",
-    );
-    rig.set_failpoints(NO_COMMITS);
-    job.go("half");
-    job.wait_for_log("at moved");
-    rig.replace_node(Fault::Kill, || {});
-    job.go("moved");
-    job.expect(&["next: EIO"]);
-    assert_eq!(rig.shell("ls 0/own"), "a\n");
     rig.finish();
 }
 
@@ -209,7 +191,7 @@ fn the_close_of_a_descriptor_whose_write_is_lost_fails_in_any_process() {
     rig.put("lost", "old");
     let agent = rig.job(
         "fd = os.open('lost', os.O_WRONLY); pause()
-ending(child(lambda: (os.setpgid(0, 0), os.write(fd, b'BAD'), pause('written'))))
+ending(child(lambda: (os.setpgid(0, 0), os.write(fd, b'BAD'), pause('written'), attempt('job', lambda: put('job')))))
 attempt('close', lambda: os.close(fd)); attempt('agent', lambda: put('agent'))",
     );
     rig.set_failpoints(NO_COMMITS);
@@ -217,7 +199,7 @@ attempt('close', lambda: os.close(fd)); attempt('agent', lambda: put('agent'))",
     agent.wait_for_log("at written");
     rig.replace_node(Fault::Kill, || {});
     agent.go("written");
-    agent.expect(&["close: EIO", "agent: done"]);
+    agent.expect(&["job: EIO", "close: EIO", "agent: done"]);
     rig.finish();
 }
 

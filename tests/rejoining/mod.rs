@@ -3,6 +3,7 @@
 //! Node 0 is the one that is replaced, and node 1 acts meanwhile.
 
 mod jobs;
+mod losses;
 mod names;
 mod quotas;
 pub mod rig;

@@ -224,13 +224,13 @@ fn a_killed_job_with_many_open_files_ends_soon_all_the_same() {
 /// To read them all in one turn would cost the successor its lease, and the next one too.
 #[test]
 fn a_kernel_with_very_many_inodes_is_taken_over_at_the_first_try() {
-    let rig = Rig::new(&["--lazy-names"]);
+    let rig = Rig::new(&[]);
     let job = rig.start_job(
         0,
-        "for d in range(300):
-    d % 30 or say(f'at directory {d}.')
-    os.mkdir(str(d))
-    for f in range(500): os.mknod(f'{d}/{f}')
+        "def fill(d): os.mkdir(str(d)); [os.mknod(f'{d}/{f}') for f in range(500)]
+for first in range(0, 300, 30):
+    say(f'at directory {first}.')
+    [ending(it) for it in [child(lambda: fill(d)) for d in range(first, first + 30)]]
 os.chdir('299'); os.fsync(os.open('.', os.O_RDONLY)); pause(); say(len(os.listdir('.')) + os.stat('../7/7').st_size)",
     );
     // On a busy machine, making them takes longer than one wait allows.

@@ -59,18 +59,15 @@ pub struct Args {
     /// With --rejoin: how soon a change is committed that nobody has asked to be. A job fails if a fence comes sooner.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "5ms")]
     confirm_within: Duration,
-    /// With --rejoin: let a change of a name or an attribute return before it is durable, as it does without.
-    // It saves a write to the disk in each such call. Off, since a script then goes on after a step in a process group of
-    // its own, such as `timeout 9 mv`, has exited and lost its change. Turn it on if no job has such steps, and `rm -r`
-    // is too slow. See `journal/decisions/rejoining.md`.
-    #[arg(long, requires = "rejoin")]
-    lazy_names: bool,
+    /// It does nothing. A supervisor of 0.2.0 that was given it passes it to each node that it starts.
+    #[arg(long = "lazy-names", hide = true)]
+    _lazy_names: bool,
     /// With --rejoin, on a node that runs NFS-Ganesha or Samba: make every change but a write durable before it returns,
     /// and kill a process that may have lost something. Its clients then wait for a new server, and repeat their writes.
     // It keeps what clients were told, at the cost of a commit in each create and a look into `/proc` for each change. Off,
     // since it stops one process and lets the rest of its script go on. Turn it on for a gateway that runs no jobs. See
     // `journal/decisions/gateways.md`.
-    #[arg(long, requires = "rejoin", conflicts_with = "lazy_names")]
+    #[arg(long, requires = "rejoin")]
     export: bool,
     /// Serve all users though the disk asks for no secret. Each of them can then log in to it, and read and change every file.
     // It lets a farm mount whose array cannot demand CHAP; there is nothing to measure. Off, since no permission then
@@ -209,11 +206,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         allmend_env::critical_path::enable();
     }
     allmend_env::block_on(async {
-        let care = Care {
-            confirm_within: args.confirm_within,
-            confirms_names: !args.lazy_names,
-            is_exported: args.export,
-        };
+        let care = Care { confirm_within: args.confirm_within, is_exported: args.export };
         let link = if args.rejoin { Some(Rc::new(Link::open(care).await?)) } else { None };
         match link.clone().zip(link.as_ref().and_then(|link| link.volume())) {
             Some((link, volume)) => args.succeed(link, volume).await,

@@ -1,4 +1,4 @@
-//! What a crash would take just now, for a mount that outlives its node and must know which jobs depend on it.
+//! What a crash would take just now, for the sake of those who would outlive it: jobs on a mount that rejoins, and other nodes.
 
 use allmend_format::FileId;
 use allmend_journal::Lsn;
@@ -38,6 +38,16 @@ impl Fs {
     /// Whether they would survive a crash.
     pub fn is_committed(&self, commit: Commit) -> bool {
         self.journal.is_durable(commit.0)
+    }
+
+    /// Makes the changes to `file` durable if another node has it open. An `fsync` there covers them, and nothing could tell
+    /// it that they had died with this node.
+    pub async fn confirm_if_open_elsewhere(&self, file: FileId) -> Result<()> {
+        if file.is_directory() || self.unconfirmed(file).is_none() {
+            return Ok(());
+        }
+        let is_open = self.is_open_elsewhere(&self.exclusive(file).await?).await?;
+        if is_open { self.confirm_writes(file).await } else { Ok(()) }
     }
 
     /// Returns once the writes to `file` so far are durable, or their loss is. It fails if the node has stopped.

@@ -87,12 +87,12 @@ impl Fs {
     }
 
     /// Opens a file that an earlier node of this machine had open with these `rights`. Its close fails if writes have been
-    /// lost since `losses_seen`. If it `was_unnamed`, it may yet be linked.
+    /// lost since `losses_seen`, besides the [`inherited`](Fs::record_inherited_loss) ones. If it `was_unnamed`, it may yet be linked.
     pub async fn reopen(
         &self,
         file: FileId,
         rights: u32,
-        losses_seen: u32,
+        (losses_seen, inherited): (u32, u32),
         was_unnamed: bool,
     ) -> Result<(Handle, Attr)> {
         restart_if_void(async || {
@@ -101,7 +101,9 @@ impl Fs {
             let open = handle.open.as_ref().expect("its lock is here");
             open.is_linkable.update(|is| is || was_unnamed && attr.links == 0);
             handle.losses_seen.set(losses_seen);
-            if rights & crate::WRITE != 0 && locked.fields().losses.get() != losses_seen {
+            if rights & crate::WRITE != 0
+                && locked.fields().losses.get() != losses_seen.wrapping_add(inherited)
+            {
                 open.failures.borrow_mut().1 = Some(Error::WritesLost);
                 handle.failures_seen.update(|seen| seen.wrapping_sub(1));
             }

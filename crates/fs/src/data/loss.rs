@@ -1,8 +1,10 @@
-//! Writes that had returned and that the disk then refused, and stores to a mapping that found no space.
+//! Writes that had returned and that the disk then refused or a takeover lost, and stores to a mapping that found no space.
 //!
 //! They are dropped, so that one bad sector holds up neither the file's lock nor the node. The inode counts
 //! the loss before the lock can go, which makes an `fsync` on any node fail: once through each handle that was
 //! opened before the loss was first reported. Handles on this node also hear the reason when they are closed.
+
+use allmend_format::FileId;
 
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
@@ -38,6 +40,18 @@ impl Fs {
             false => self.tell_handles(&locked, error),
         }
         Ok(())
+    }
+
+    /// Records that writes to `file` may have ended with an earlier node of this machine. Only an `fsync` reports that: a
+    /// close would fail every job that shares a log with the writer.
+    pub async fn record_inherited_loss(&self, file: FileId) -> Result<()> {
+        let locked = self.exclusive(file).await?;
+        let space = Reservation::empty(&self.pool);
+        let mut edit = Edit::new(self, &locked, &space).owed();
+        edit.fields().losses = locked.fields().losses.get().wrapping_add(1).into();
+        self.commit([edit]).await?;
+        drop(locked);
+        self.commit_all().await
     }
 
     fn tell_handles(&self, locked: &Exclusive, error: &Error) {

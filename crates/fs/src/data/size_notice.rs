@@ -116,6 +116,11 @@ impl Fs {
         self.untold.borrow().iter().filter_map(|file| file.upgrade().as_deref().copied()).collect()
     }
 
+    /// Whether another node may have `file` open. None can open it without taking the lock from here.
+    pub(crate) async fn is_open_elsewhere(&self, file: &Exclusive) -> Result<bool> {
+        Ok(!self.openers(file).await?.nodes.borrow().is_empty())
+    }
+
     async fn openers(&self, file: &Exclusive) -> Result<Rc<Openers>> {
         if let Some(known) = file.openers.borrow().clone() {
             return Ok(known);

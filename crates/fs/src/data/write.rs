@@ -1,5 +1,6 @@
 //! Writing into a file's buffer. A write reserves all the space that its write-back could need.
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use allmend_format::FileId;
@@ -46,6 +47,7 @@ impl Fs {
     ) -> Result<(u64, Growth)> {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
         let is_page = matches!(at, WriteAt::Within(_));
+        let is_watched = Cell::new(false);
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
             let locked = match self.growable(handle.file(), space).await {
@@ -76,6 +78,8 @@ impl Fs {
                     Growth::prepare(self, &locked, size).await?
                 }
             };
+            // See `confirm_if_open_elsewhere`.
+            is_watched.set(!is_page && self.is_open_elsewhere(&locked).await?);
             if is_last {
                 return Box::pin(self.write_set_aside(&locked, offset, &data))
                     .await
@@ -115,6 +119,9 @@ impl Fs {
         };
         if is_page && matches!(written, Err(Error::NoSpace)) {
             self.lock_waits.note_refused_page(handle.file());
+        }
+        if written.is_ok() && is_watched.get() {
+            Box::pin(self.confirm_writes(handle.file())).await?;
         }
         written
     }

@@ -311,6 +311,7 @@ impl Adapter {
         if must_confirm {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
+        self.confirm_change_of(file.id).await;
         // The first reader may have come meanwhile, or after a lost lease a truncate.
         let zeroing = judge().await?;
         if zeroing == Zeroing::Refused {

@@ -44,8 +44,6 @@ pub enum Exit {
 pub struct Care {
     /// See [`Precautions::confirm_within`].
     pub confirm_within: Duration,
-    /// See [`Precautions::confirms_names`].
-    pub confirms_names: bool,
     /// Whether a file server uses the mount. A process that may have lost something is then killed, and the rest of its job
     /// left alone. See also [`Precautions::is_exported`].
     pub is_exported: bool,
@@ -139,16 +137,10 @@ impl Link {
     ) -> io::Result<()> {
         let tables =
             tables.or_else(|| Tables::open(self.memory).map(Rc::new)).ok_or_else(memory::other_layout)?;
-        let Care { confirm_within, confirms_names, is_exported } = self.care;
+        let Care { confirm_within, is_exported } = self.care;
         let kernel_resends = kernel_resends(first_request, options);
         let jobs = Box::new(Barred::from_tables(tables.clone(), mountpoint.connection(), is_exported)?);
-        adapter
-            .keep_tables(
-                tables,
-                jobs,
-                Precautions { confirm_within, confirms_names, is_exported, kernel_resends },
-            )
-            .await;
+        adapter.keep_tables(tables, jobs, Precautions { confirm_within, is_exported, kernel_resends }).await;
         Ok(())
     }
 

@@ -11,15 +11,21 @@ use crate::mountpoint::Connection;
 /// The kernel's own threads are children of this one.
 const KTHREADD: u32 = 2;
 
+/// No family is followed further up.
+const GENERATIONS_MAX: usize = 4096;
+
 #[derive(Clone, Debug, Default)]
 pub struct Process {
     pub id: u32,
     pub parent: u32,
     pub group: u32,
+    pub session: u32,
     pub user: u32,
     /// False for a thread of the kernel, and for one that is exiting.
     pub has_memory: bool,
     pub is_kernels: bool,
+    /// Whether it is a node or a watchdog.
+    pub is_ours: bool,
 }
 
 impl Process {
@@ -36,16 +42,40 @@ impl Process {
             user: first("Uid:")?,
             has_memory,
             is_kernels,
+            session: first("NSsid:")?,
+            is_ours: field(&status, "Name:")
+                .is_some_and(|it| matches!(it.trim(), "allmend-node" | "fuse-watchdog")),
         })
     }
 
     pub fn all() -> Vec<Self> {
         numbers_in("/proc").filter_map(Self::of).collect()
     }
+
+    /// This process, and then its ancestors.
+    pub fn family(&self) -> impl Iterator<Item = Self> + use<> {
+        std::iter::successors(Some(self.clone()), |it| Self::of(it.parent)).take(GENERATIONS_MAX)
+    }
+
+    /// Its highest ancestor within its group and that one's parent, if the group is a step of the parent's job: if it has no
+    /// session of its own, or the parent does nothing but wait for it, as `su` does.
+    pub fn as_step(&self) -> Option<(Self, Self)> {
+        let top = self.family().take_while(|it| it.group == self.group).last()?;
+        let starter = Self::of(top.parent).filter(|it| it.id != 1 && !it.is_kernels)?;
+        (starter.session == top.session || starter.only_waits()).then_some((top, starter))
+    }
+
+    fn only_waits(&self) -> bool {
+        let function = String::from_utf8_lossy(&read(self.id, "wchan").unwrap_or_default()).into_owned();
+        let children = read(self.id, &format!("task/{}/children", self.id)).unwrap_or_default();
+        ["do_wait", "kernel_wait"].iter().any(|it| function.starts_with(it))
+            && numbers_in(format!("/proc/{}/task", self.id)).count() == 1
+            && children.iter().filter(|byte| **byte == b' ').count() <= 1
+    }
 }
 
-pub fn control_groups(process: u32) -> Option<Vec<u8>> {
-    read(process, "cgroup")
+pub fn control_groups(process: u32) -> Option<String> {
+    Some(String::from_utf8_lossy(&read(process, "cgroup")?).into_owned())
 }
 
 /// Whether `process` can do nothing more. Some of its threads may be left, asleep in the kernel until it answers them.
@@ -55,50 +85,18 @@ pub fn has_ended(process: u32) -> bool {
         && numbers_in(format!("/proc/{process}/task")).all(|thread| state(thread) != Some('R'))
 }
 
-/// A file of the mount that a process has open or mapped.
-pub struct Held {
-    pub ino: u64,
-    /// Whether that lets it dirty pages.
-    pub can_store: bool,
-}
-
-/// What `process` has of the mount with this `connection`. It can wait for a call that the process has under way.
-pub fn files_held(process: u32, connection: Connection) -> Vec<Held> {
-    let open = |descriptor| {
-        number_of(&format!("/proc/{process}/fd/{descriptor}"), connection)?;
-        let info = read(process, &format!("fdinfo/{descriptor}"))?;
-        let flags = i32::from_str_radix(field(&info, "flags:")?.trim(), 8).ok()?;
-        Some(Held {
-            ino: field(&info, "ino:")?.trim().parse().ok()?,
-            can_store: flags & libc::O_ACCMODE == libc::O_RDWR,
-        })
-    };
-    let device = format!("{:02x}:{:02x}", connection.major, connection.minor);
-    let mapped = |line: &str| {
-        let mut words = line.split_ascii_whitespace();
-        let can_store = words.nth(1)?.ends_with('s');
-        words.nth(1).filter(|word| *word == device)?;
-        Some(Held { ino: words.next()?.parse().ok()?, can_store })
-    };
-    let mut files = Vec::from_iter(numbers_in(format!("/proc/{process}/fd")).filter_map(open));
-    files.extend(
-        String::from_utf8_lossy(&read(process, "maps").unwrap_or_default()).lines().filter_map(mapped),
-    );
-    files
-}
-
 /// The numbers of the directories of the mount with this `connection` in which processes work.
 pub fn working_directories(connection: Connection) -> Vec<u64> {
     numbers_in("/proc").filter_map(|process| number_of(&format!("/proc/{process}/cwd"), connection)).collect()
 }
 
 /// The number of the file at `path`, if that is on the mount with this `connection`. The mount is not asked.
-fn number_of(path: &str, connection: Connection) -> Option<u64> {
+pub fn number_of(path: &str, connection: Connection) -> Option<u64> {
     let file = statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
     (Connection::of(&file) == connection).then_some(file.stx_ino)
 }
 
-fn numbers_in(dir: impl AsRef<Path>) -> impl Iterator<Item = u32> {
+pub fn numbers_in(dir: impl AsRef<Path>) -> impl Iterator<Item = u32> {
     let entries = std::fs::read_dir(dir).into_iter().flatten();
     entries.filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
 }

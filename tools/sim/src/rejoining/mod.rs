@@ -20,7 +20,7 @@ use allmend_env::sim::{self, Host, Sim};
 use allmend_env::{self as env, reached, sleep};
 use allmend_fs::{Config, Fs, Plan};
 use allmend_fuse::tables::Tables;
-use allmend_fuse::{Features, Jobs, Member, Precautions};
+use allmend_fuse::{Features, Holder, Jobs, Loss, Member, Precautions};
 use allmend_iscsi::{Disk, Options};
 use allmend_kernel_model::wire::InHeader;
 use allmend_kernel_model::{Kernel, Release, Settings};
@@ -117,12 +117,7 @@ impl Seat {
         memory.iter().for_each(|word| word.store(0, Relaxed));
         // A longer time leaves more to lose.
         let confirm_within = Duration::from_millis(pick(&[5, 300]));
-        let precautions = Precautions {
-            confirm_within,
-            confirms_names: one_in(2),
-            is_exported: false,
-            kernel_resends: true,
-        };
+        let precautions = Precautions { confirm_within, is_exported: false, kernel_resends: true };
         let (features, barred, is_served, is_upgraded, told_to_hand_over, rejoins) = Default::default();
         let kernel = Kernel::mount(programs, settings);
         Rc::new(Self {
@@ -251,10 +246,10 @@ impl Jobs for Barred {
         Member { thread, group: thread }
     }
 
-    fn bar(&self, losers: Vec<Member>) -> LocalBoxFuture<'_, Result<(), String>> {
+    fn bar(&self, losers: Vec<(Member, Loss)>) -> LocalBoxFuture<'_, Result<(), String>> {
         reached("a job was barred");
-        assert!(losers.iter().all(|loser| loser.thread != 0), "a loser is not known");
-        self.0.borrow_mut().extend(losers.iter().map(|loser| loser.thread));
+        assert!(losers.iter().all(|(loser, _)| loser.thread != 0), "a loser is not known");
+        self.0.borrow_mut().extend(losers.iter().map(|(loser, _)| loser.thread));
         Box::pin(ready(Ok(())))
     }
 
@@ -270,11 +265,7 @@ impl Jobs for Barred {
         self.0.borrow().contains(&thread)
     }
 
-    fn holders(&self, _: Vec<(u64, Member)>) -> LocalBoxFuture<'_, Option<Vec<Member>>> {
-        Box::pin(ready(Some(Vec::new())))
-    }
-
-    fn files_in_reach(&self) -> LocalBoxFuture<'_, Option<Vec<u64>>> {
-        Box::pin(ready(Some(Vec::new())))
+    fn holders(&self) -> LocalBoxFuture<'_, Result<Vec<Holder>, String>> {
+        Box::pin(ready(Ok(Vec::new())))
     }
 }

@@ -9,7 +9,7 @@ use std::cell::Cell;
 use std::future::pending;
 use std::rc::Rc;
 
-use allmend_env::{failpoint, now};
+use allmend_env::now;
 use rustix::io::Errno;
 use zerocopy::IntoBytes;
 
@@ -218,9 +218,11 @@ impl Adapter {
         if !self.has_barred_jobs() || matches!(kind, Kind::Release | Kind::WriteBack) {
             return None;
         }
-        let is_flush = opcode == Opcode::Flush;
-        if !succession.jobs.refuses(request.header.thread, is_flush)
-            && !handle.is_some_and(|handle| succession.is_descriptor_barred(handle))
+        let (thread, is_flush) = (request.header.thread, opcode == Opcode::Flush);
+        // The kernel drops the error of a read-ahead, and of the closes in `dup2`, `execve` and `exit`.
+        let must_hear = !is_flush && kind != Kind::Fill;
+        if !succession.jobs.refuses(thread, must_hear)
+            && !handle.is_some_and(|handle| succession.descriptor_refuses(handle, kind, thread))
         {
             return None;
         }
@@ -312,16 +314,5 @@ impl Adapter {
     /// Notes that the request with this number has been failed, though its call runs on.
     pub(in crate::calls) fn abandon_on_record(&self, unique: u64) {
         self.succession.get().inspect(|it| it.tables.write_note(Note::Request(unique & !RESENT), &[]));
-    }
-
-    /// Makes a change of a name or an attribute durable before it returns, if the mount takes that precaution.
-    ///
-    /// A close does that for the rest. So a program that has exited has lost nothing, and it does not matter whose job it was a step of.
-    pub(in crate::calls) async fn confirm_for_successor(&self) {
-        if self.succession.get().is_some_and(|it| it.precautions.confirms_names) {
-            failpoint("fuse.confirm.begin").await;
-            // It fails only if the node has stopped, and then `carry_out_admitted` lets no success out.
-            _ = Box::pin(self.fs.commit_all()).await;
-        }
     }
 }

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use allmend_fs::{READ, WRITE};
 use zerocopy::FromBytes;
 
+use super::admission::Kind;
 use super::{Member, RESENT, Succession};
 use crate::cache::inodes::Inode;
 use crate::calls::handles::rights_for;
@@ -21,7 +22,7 @@ const FLAGS: usize = 2;
 const OPENER: usize = 3;
 /// The number of the request that opened it. If that is sent again, the kernel has never had the descriptor.
 const REQUEST: usize = 4;
-/// See [`Handle::losses_seen`](allmend_fs::Handle::losses_seen).
+/// See [`Handle::losses_seen`](allmend_fs::Handle::losses_seen). The high half is [`Descriptor::inherited_losses`].
 const LOSSES: usize = 5;
 /// Who last took a lock through it.
 const LOCKER: usize = 6;
@@ -30,7 +31,10 @@ const MODIFIED: usize = 7;
 
 const IS_UNNAMED: u64 = 1 << 32;
 const HAS_LOCKS: u64 = 1 << 33;
+/// Its locks are lost, and every call through it fails.
 const IS_BARRED: u64 = 1 << 34;
+/// A write through it is lost, and its close fails in the processes that had it then.
+const HAS_LOST_WRITE: u64 = 1 << 35;
 
 #[derive(Clone, Copy)]
 pub struct Descriptor(pub Record);
@@ -82,13 +86,27 @@ impl Descriptor {
         self.has(IS_UNNAMED)
     }
 
-    /// Who may hold locks through it.
-    pub fn lockers(self) -> Option<[Member; 2]> {
-        self.has(HAS_LOCKS).then(|| [self.opener(), Member::from_word(self.0.get(LOCKER))])
+    /// Who last took a lock through it, if it holds any.
+    pub fn locker(self) -> Option<Member> {
+        self.has(HAS_LOCKS).then(|| Member::from_word(self.0.get(LOCKER)))
     }
 
+    /// How many losses the takeovers of this mount have counted in its file since [`Descriptor::losses_seen`].
+    pub fn inherited_losses(self) -> u32 {
+        (self.0.get(LOSSES) >> 32) as u32
+    }
+
+    pub fn inherit_loss(self) {
+        self.0.set(LOSSES, self.0.get(LOSSES).wrapping_add(1 << 32));
+    }
+
+    /// Whether some calls through it fail.
     pub fn is_barred(self) -> bool {
-        self.has(IS_BARRED)
+        self.has(IS_BARRED | HAS_LOST_WRITE)
+    }
+
+    pub fn lose_write(self) {
+        self.0.set(FLAGS, self.0.get(FLAGS) | HAS_LOST_WRITE);
     }
 
     pub fn bar(self) {
@@ -101,8 +119,10 @@ impl Descriptor {
 }
 
 impl Succession {
-    pub(super) fn is_descriptor_barred(&self, handle: u64) -> bool {
-        self.descriptors.borrow().get(&handle).is_some_and(|it| it.is_barred())
+    pub(super) fn descriptor_refuses(&self, handle: u64, kind: Kind, thread: u32) -> bool {
+        self.descriptors.borrow().get(&handle).is_some_and(|it| {
+            it.has(IS_BARRED) || it.has(HAS_LOST_WRITE) && kind == Kind::Sync && self.jobs.is_elder(thread)
+        })
     }
 
     pub(super) fn inode_of(&self, handle: u64) -> Option<NodeId> {
@@ -168,7 +188,9 @@ impl Adapter {
                 if holds && matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
                     record.set(LOCKER, caller());
                 }
-                record.set(LOSSES, open.handle.losses_seen().into());
+                if Descriptor(record).losses_seen() != open.handle.losses_seen() {
+                    record.set(LOSSES, open.handle.losses_seen().into());
+                }
                 return record.set(FLAGS, record.get(FLAGS) & !HAS_LOCKS | if holds { HAS_LOCKS } else { 0 });
             }
             _ => return,

@@ -10,6 +10,7 @@
 //! - `risks` keeps the list of who would lose something, and keeps it short.
 //! - `descriptors` keeps the table of what is open.
 //! - `directories` makes up for the moves that no node has heard of.
+//! - `verdict` finds who has lost what.
 //! - `takeover` is a successor's first work, and `handover` the last work of a node that is upgraded.
 
 mod admission;
@@ -18,6 +19,7 @@ mod directories;
 mod handover;
 mod risks;
 mod takeover;
+mod verdict;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -53,13 +55,65 @@ impl Member {
     }
 }
 
+/// What a job may have lost.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Loss {
+    /// Only a lock, which does no harm unless the job uses the mount again.
+    Lock,
+    /// Something that it has written or read, so its success would be false.
+    Work,
+}
+
+/// A process that has files of the mount.
+#[derive(Clone, Debug)]
+pub struct Holder {
+    /// Its first thread.
+    pub member: Member,
+    /// One for each `open` that it has the result of. `None` if it cannot be looked at, and so may have any.
+    pub files: Option<Vec<Held>>,
+}
+
+/// A file that is open or mapped.
+#[derive(Clone, Copy, Debug)]
+pub struct Held {
+    /// Its `st_ino`.
+    pub number: u64,
+    /// Whether its pages can be dirtied that way.
+    pub can_store: bool,
+}
+
 /// Which processes belong together, and which of them are barred. What it knows must outlive the node too.
 pub trait Jobs {
     /// Who `thread` is. This is asked for each open and each change, and must be cheap.
     fn member(&self, thread: u32) -> Member;
 
+    /// The job of which the process group of `member` is a step, if it is not a job of its own.
+    fn starter_of(&self, _member: Member) -> Option<Member> {
+        None
+    }
+
+    /// Whether `heir` may have inherited what `opener` has opened.
+    fn may_descend_from(&self, _heir: Member, _opener: Member) -> bool {
+        true
+    }
+
+    /// Whether no process is left of this `group`.
+    fn has_ended(&self, _group: u32) -> bool {
+        false
+    }
+
     /// Bars the jobs of the `losers`. It fails, with the reason, if one of them cannot be kept from the mount.
-    fn bar(&self, losers: Vec<Member>) -> LocalBoxFuture<'_, Result<(), String>>;
+    fn bar(&self, losers: Vec<(Member, Loss)>) -> LocalBoxFuture<'_, Result<(), String>>;
+
+    /// Notes which processes exist, now that a write has been lost.
+    fn note_elders(&self) -> LocalBoxFuture<'_, Result<(), String>> {
+        Box::pin(async { Ok(()) })
+    }
+
+    /// Whether `thread` may be of one of those.
+    fn is_elder(&self, _thread: u32) -> bool {
+        true
+    }
 
     /// Notes that the call of `thread` is about to fail, since the last node may or may not have carried it out.
     fn leave_in_doubt(&self, _thread: u32) {}
@@ -70,16 +124,11 @@ pub trait Jobs {
     /// Whether the job of `member` is.
     fn is_barred(&self, member: Member) -> bool;
 
-    /// The same for a `thread` that is about to be refused if it is, and `is_closing` a file.
-    fn refuses(&self, thread: u32, is_closing: bool) -> bool;
+    /// The same for a `thread` that is about to be refused if it is, and whose program `must_hear` of that.
+    fn refuses(&self, thread: u32, must_hear: bool) -> bool;
 
-    /// Of these files, by their numbers, takes those whose opener's job has ended, and finds who has them open or mapped
-    /// now, as a daemon may. `None` if that cannot be told.
-    fn holders(&self, files: Vec<(u64, Member)>) -> LocalBoxFuture<'_, Option<Vec<Member>>>;
-
-    /// The numbers of the files that barred processes have open for reading and writing, or mapped shared. `None` if
-    /// they cannot be told.
-    fn files_in_reach(&self) -> LocalBoxFuture<'_, Option<Vec<u64>>>;
+    /// Who has files of the mount open or mapped just now.
+    fn holders(&self) -> LocalBoxFuture<'_, Result<Vec<Holder>, String>>;
 
     /// The numbers of the directories in which processes work. `None` if they cannot be told.
     fn working_directories(&self) -> LocalBoxFuture<'_, Option<Vec<u64>>> {
@@ -92,8 +141,6 @@ pub trait Jobs {
 pub struct Precautions {
     /// How long a change that a job depends on may wait for its commit.
     pub confirm_within: Duration,
-    /// Whether every change but a write is durable before it returns.
-    pub confirms_names: bool,
     /// Whether a file server uses the mount. It reports that a file is made or changed while it has that open, so no such
     /// change is left for the close to make durable.
     pub is_exported: bool,

@@ -38,6 +38,13 @@ pub(super) enum Stake {
     Descriptor(u64),
     /// Whoever has the inode open can see it in the pages.
     Pages(NodeId),
+    /// An `fsync` of its file must fail, whoever makes it.
+    Writes(NodeId),
+    /// The job that has started the process group `step`, which can end without a close that would wait for the change.
+    Starter {
+        step: u32,
+        job: Member,
+    },
 }
 
 impl Stake {
@@ -46,6 +53,8 @@ impl Stake {
             Self::Job(member) => [1, member.to_word()],
             Self::Descriptor(handle) => [2, handle],
             Self::Pages(inode) => [3, inode.0],
+            Self::Writes(inode) => [4, inode.0],
+            Self::Starter { step, job } => [5 | u64::from(step) << 32, job.to_word()],
         }
     }
 
@@ -53,6 +62,10 @@ impl Stake {
         match (record.get(0), record.get(1)) {
             (1, word) => Self::Job(Member::from_word(word)),
             (2, handle) => Self::Descriptor(handle),
+            (4, inode) => Self::Writes(NodeId(inode)),
+            (kind, job) if kind as u32 == 5 => {
+                Self::Starter { step: (kind >> 32) as u32, job: Member::from_word(job) }
+            }
             (_, inode) => Self::Pages(NodeId(inode)),
         }
     }
@@ -117,7 +130,7 @@ impl Succession {
         });
     }
 
-    /// False if it was entered already.
+    /// False if it was entered already, and for as long.
     fn enter_risk(&self, stake: Stake, file: FileId, what: Unconfirmed) -> bool {
         let mut is_new = false;
         let mut add = || {
@@ -129,6 +142,7 @@ impl Succession {
             Unconfirmed::Changes(commit) => {
                 let mut all = self.risks.on_commits.borrow_mut();
                 let (last, _) = all.entry(stake).or_insert_with(|| (commit, add()));
+                is_new |= commit > *last;
                 *last = commit.max(*last);
             }
             Unconfirmed::Writes => {
@@ -257,12 +271,23 @@ impl Adapter {
                     Kind::Fill | Kind::WriteBack => {
                         // They may close it before this is durable.
                         if enter(Stake::Pages(inode.id)) {
-                            succession.openers_of(inode).into_iter().for_each(|it| _ = enter(Stake::Job(it)));
+                            for opener in succession.openers_of(inode) {
+                                enter(Stake::Job(opener));
+                                let starter = succession.jobs.starter_of(opener);
+                                starter.inspect(|job| {
+                                    _ = enter(Stake::Starter { step: opener.group, job: *job })
+                                });
+                            }
                         }
                     }
                     _ => _ = enter(*job),
                 }
                 handle.filter(|_| kind == Kind::Change).inspect(|it| _ = enter(Stake::Descriptor(*it)));
+                if matches!(kind, Kind::Change | Kind::WriteBack)
+                    && handle.is_some_and(|it| succession.inode_of(it) == Some(inode.id))
+                {
+                    enter(Stake::Writes(inode.id));
+                }
             }
         }
         let is_old =

@@ -10,7 +10,6 @@
 //! The process may end at any point, and the next one then starts again. So evidence is erased only after its verdict
 //! has been stored.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -21,7 +20,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::descriptors::Descriptor;
 use super::risks::Stake;
-use super::{Member, Phase, RESENT, Succession};
+use super::verdict::Verdict;
+use super::{Phase, RESENT, Succession};
 use crate::cache::inodes::Inode;
 use crate::cache::pages::WHOLE_FILE;
 use crate::cache::to_wire;
@@ -32,34 +32,12 @@ use crate::protocol::abi::NodeId;
 use crate::tables::{Field, Note};
 
 /// How many files are opened, or directories followed, at a time.
-const AT_ONCE: usize = 64;
+pub(super) const AT_ONCE: usize = 64;
 
 /// How long programs wait for their working directories to be moved. A waiting call may have locked a directory on the way.
 const FOLLOWING_MAX: Duration = Duration::from_millis(500);
 
 const STALE: &str = "may have loaded old bytes from a mapping";
-
-/// What has been lost.
-#[derive(Default)]
-struct Verdict {
-    /// Each with the reason.
-    losers: BTreeMap<Member, &'static str>,
-    /// The descriptors whose holders have lost something, if those have yet to be looked for.
-    held: Vec<Descriptor>,
-    /// Those that are to be barred.
-    descriptors: Vec<Descriptor>,
-    disowned: BTreeSet<u64>,
-}
-
-impl Verdict {
-    fn lose_locks(&mut self, descriptor: Descriptor) {
-        if let Some(lockers) = descriptor.lockers() {
-            self.losers.extend(lockers.map(|it| (it, "has lost an advisory lock")));
-            self.descriptors.push(descriptor);
-            self.held.push(descriptor);
-        }
-    }
-}
 
 impl Adapter {
     /// Reads what the kernel has, so that requests can find it.
@@ -104,19 +82,10 @@ impl Adapter {
         self.cache.review(&inodes).await;
         let mut verdict = Verdict::default();
         let risks = Vec::from_iter(tables.risks.records());
-        let mut tainted = FxHashSet::default();
-        for stake in risks.iter().map(|it| Stake::of(*it)).filter(|_| header.get(Field::IsOrderly) == 0) {
-            match stake {
-                Stake::Job(member) => {
-                    _ = verdict.losers.insert(member, "has made or seen a change that was not durable")
-                }
-                Stake::Descriptor(handle) => {
-                    verdict.descriptors.extend(succession.descriptors.borrow().get(&handle));
-                }
-                Stake::Pages(inode) => _ = tainted.insert(inode),
-            }
+        if header.get(Field::IsOrderly) == 0 {
+            risks.iter().for_each(|it| verdict.lose_stake(succession, Stake::of(*it)));
         }
-        self.reopen_all(succession, &open, &tainted, &mut verdict).await?;
+        self.reopen_all(succession, &open, &mut verdict).await?;
         // A program may be using it without a descriptor. See `removed`.
         let nameless =
             inodes.iter().filter(|it| it.record.is_some() && it.name().is_none() && it.opens.get() == 0);
@@ -161,10 +130,9 @@ impl Adapter {
         &self,
         succession: &Succession,
         open: &FxHashMap<NodeId, Vec<Descriptor>>,
-        tainted: &FxHashSet<NodeId>,
         verdict: &mut Verdict,
     ) -> Result<(), String> {
-        let header = succession.tables.header;
+        let (header, tainted) = (succession.tables.header, verdict.tainted.clone());
         let late = (header.get(Field::PagesWentInTime) != 0).then(|| header.late_inodes());
         let went_in_time = |id: NodeId| late.as_ref().is_some_and(|late| !late.contains(&id.0));
         let reopen = async |(id, descriptors): (&NodeId, &Vec<Descriptor>)| {
@@ -192,9 +160,7 @@ impl Adapter {
                 // It has been freed, or is damaged. Each call on it fails, which is no silent loss.
                 Err(_) => (had_pages && !went_in_time(id)).then_some(STALE),
             };
-            verdict.disowned.insert(id.0);
-            verdict.held.extend(open[&id].iter().filter(|_| loss.is_some()));
-            verdict.losers.extend(open[&id].iter().filter_map(|it| Some((it.opener(), loss?))));
+            verdict.lose_inode(id, &open[&id], loss);
         }
         Ok(())
     }
@@ -213,7 +179,8 @@ impl Adapter {
                 self.keep_while_open(&self.handles.directory(number).expect("it was added"), inode.file.id);
                 continue;
             }
-            let (rights, losses) = (rights_for(flags), descriptor.losses_seen());
+            let (rights, losses) =
+                (rights_for(flags), (descriptor.losses_seen(), descriptor.inherited_losses()));
             let (handle, attr) =
                 self.fs.reopen(inode.file.id, rights, losses, descriptor.is_unnamed()).await?;
             // Nothing has kept other nodes from writing to a program that was running here.
@@ -228,68 +195,6 @@ impl Adapter {
             self.pins.inherit(&inode.file);
         }
         Ok(last)
-    }
-
-    /// Bars the jobs, and disowns the inodes. Each may lead to more of the other.
-    async fn pass_verdict(
-        &self,
-        succession: &Succession,
-        open: &FxHashMap<NodeId, Vec<Descriptor>>,
-        verdict: &mut Verdict,
-    ) -> Result<(), String> {
-        let (jobs, mut barred) = (&succession.jobs, BTreeSet::<Member>::new());
-        loop {
-            let disowned = verdict.disowned.clone();
-            disowned.iter().flat_map(|id| &open[&NodeId(*id)]).for_each(|it| verdict.lose_locks(*it));
-            let file = |it: Descriptor| Some((self.file_of(it.inode())?.block().0, it.opener()));
-            if let held = Vec::from_iter(verdict.held.drain(..).filter_map(file))
-                && !held.is_empty()
-            {
-                let holders =
-                    jobs.holders(held).await.ok_or("the holders of lost locks or pages cannot be found")?;
-                for holder in holders {
-                    verdict.losers.entry(holder).or_insert("has a file whose locks or pages are lost");
-                }
-            }
-            let news = Vec::from_iter(verdict.losers.keys().filter(|it| !barred.contains(*it)).copied());
-            if !news.is_empty() {
-                for loser @ Member { thread, group } in &news {
-                    tracing::warn!("thread {thread} of process group {group} {}", verdict.losers[loser]);
-                }
-                barred.extend(&news);
-                jobs.bar(news).await?;
-            }
-            let can_store = |(_, descriptors): &(&NodeId, &Vec<Descriptor>)| {
-                self.cache.features.maps_direct_files && descriptors.iter().any(|it| it.can_store())
-            };
-            if jobs.is_any_barred() && open.iter().any(|it| can_store(&it)) {
-                let in_reach = jobs.files_in_reach().await;
-                for (id, descriptors) in open.iter().filter(can_store) {
-                    if descriptors.iter().any(|it| it.can_store() && jobs.is_barred(it.opener()))
-                        || self.file_of(*id).is_some_and(|file| {
-                            in_reach.as_ref().is_none_or(|it| it.contains(&file.block().0))
-                        })
-                    {
-                        verdict.disowned.insert(id.0);
-                    }
-                }
-            }
-            if verdict.disowned == disowned {
-                break;
-            }
-        }
-        verdict.descriptors.iter().for_each(|descriptor| descriptor.bar());
-        for id in verdict.disowned.iter().copied().map(NodeId) {
-            for descriptor in &open[&id] {
-                self.handles.close(descriptor.handle());
-                succession.remove_descriptor(descriptor.handle());
-            }
-            self.inode(id).into_iter().for_each(|inode| self.cache.disown(inode));
-        }
-        succession
-            .has_barred_descriptors
-            .set(succession.descriptors.borrow().values().any(|it| it.is_barred()));
-        Ok(())
     }
 
     /// Drops the pages of `inode`, and does for an open file what an `open` does.

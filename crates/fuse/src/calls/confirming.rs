@@ -1,0 +1,57 @@
+//! What must be durable, or still true, before a call succeeds.
+//!
+//! **On a mount that outlives its node, every change is durable when it returns.** The only exceptions are those that a
+//! close is sure to follow: a write, a copy, and the making of a file that is opened for writing. So a program that has
+//! exited has lost nothing, and it does not matter whose job it was a step of.
+//!
+//! A handler whose reply the kernel keeps must fix that reply after its last wait. So it is the handler that calls
+//! [`Adapter::confirm_change`], but no handler decides whether to.
+
+use allmend_env::{failpoint, now};
+use allmend_fs::{FileId, WRITE};
+
+use super::handles::rights_for;
+use super::{Adapter, Answer, errno};
+use crate::protocol::abi::Opcode;
+
+impl Adapter {
+    /// Must follow every change that no close will confirm.
+    pub(super) async fn confirm_change(&self) {
+        if self.succession.get().is_some() {
+            failpoint("fuse.confirm.begin").await;
+            // It fails only if the node has stopped, and then `carry_out_admitted` lets no success out.
+            _ = Box::pin(self.fs.commit_all()).await;
+        }
+    }
+
+    /// The same for a change to `file` itself, which an `fsync` on another node would have to cover.
+    pub(super) async fn confirm_change_of(&self, file: FileId) {
+        self.confirm_change().await;
+        // It fails only if the file has gone or the node has stopped.
+        _ = Box::pin(self.fs.confirm_if_open_elsewhere(file)).await;
+    }
+
+    /// The same for a file that is made by an `open` with these `flags`.
+    pub(super) async fn confirm_creation(&self, flags: u32) {
+        if rights_for(flags) & WRITE == 0 || self.is_exported() {
+            self.confirm_change().await;
+        }
+    }
+
+    /// Lets a success out only under the lease, so that a node which wakes fenced confirms nothing.
+    pub(super) async fn under_lease(&self, opcode: Opcode, answer: Answer) -> Answer {
+        if answer.is_ok() && !is_exempt(opcode) && now() >= self.fs.cluster().lease_end() {
+            Box::pin(self.fs.cluster().lease()).await.map_err(|stopped| errno(stopped.into()))?;
+        }
+        answer
+    }
+}
+
+/// Whether the answer to such a request is always fixed under a file's lock, which is good only under the lease. The kernel
+/// keeps these answers, so no wait may come after them.
+fn is_exempt(opcode: Opcode) -> bool {
+    use Opcode::*;
+    matches!(opcode, Lookup | Getattr | Statx | Getxattr | Open | Read | Lseek)
+        || matches!(opcode, Write | Copy | Setattr | Fallocate | Create | Tmpfile)
+        || matches!(opcode, Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2)
+}

@@ -1,0 +1,209 @@
+//! A loss reaches whoever depends on it, however far from the thread that made the call, and nobody else.
+
+use std::fs::File;
+use std::os::unix::fs::FileExt;
+
+use super::jobs::loser;
+use super::rig::{Fault, Job, NO_COMMITS, Rig};
+use crate::common::{Farm, wait_until};
+
+/// For a job that leaves its last word to a process that it does not wait for.
+fn expect_of_daemon(job: &Job, line: &str) {
+    job.go("half");
+    wait_until("the daemon", || job.log().contains("daemon: "));
+    job.expect(&[line]);
+}
+
+#[test]
+fn another_jobs_fsync_fails_once_for_a_write_that_is_lost() {
+    let rig = Rig::new(&[]);
+    rig.put("lost", "old");
+    let syncer = rig.job(
+        "fd = os.open('lost', os.O_WRONLY); pause()
+for _ in range(2): attempt('fsync', lambda: os.fsync(fd))",
+    );
+    let closer =
+        rig.job("fd = os.open('lost', os.O_WRONLY); pause(); attempt('close', lambda: os.close(fd))");
+    let _writer = loser(&rig, "lose(); pause()");
+    rig.replace_node(Fault::Kill, || {});
+    rig.upgrade();
+    assert!(File::open(rig.path(1, "lost")).unwrap().sync_all().is_err(), "nobody had been told yet");
+    syncer.expect(&["fsync: EIO", "fsync: None"]);
+    closer.expect(&["close: None"]);
+    rig.finish();
+}
+
+#[test]
+fn an_fsync_on_another_node_covers_the_changes_of_one_that_has_died() {
+    for contents in ["new", "o"] {
+        let farm = Farm::new(3);
+        farm.shell("printf old > 1/table");
+        let syncer = File::open(farm.path(1, "table")).unwrap();
+        let writer = File::options().write(true).open(farm.path(0, "table")).unwrap();
+        match contents {
+            "new" => writer.write_all_at(b"new", 0).unwrap(),
+            _ => writer.set_len(1).unwrap(),
+        }
+        farm.node(0).kill();
+        syncer.sync_all().unwrap();
+        assert_eq!(farm.shell("cat 1/table"), contents);
+        drop((syncer, writer));
+        farm.finish();
+    }
+}
+
+#[test]
+fn a_close_confirms_the_file_that_its_open_for_reading_has_made() {
+    use rustix::fs::{Mode, OFlags, open};
+    let farm = Farm::new(3);
+    farm.shell("mkdir 0/claims; sync 0/claims");
+    drop(open(farm.path(0, "claims/frame"), OFlags::CREATE | OFlags::EXCL, Mode::RUSR).unwrap());
+    farm.node(0).kill();
+    assert_eq!(farm.shell("ls 1/claims"), "frame\n");
+    farm.finish();
+}
+
+#[test]
+fn a_node_that_wakes_fenced_confirms_no_unlock() {
+    let rig = Rig(Farm::new(3));
+    rig.put("lock", "x");
+    let job = rig.job(
+        "fd = os.open('lock', os.O_RDONLY); fcntl.flock(fd, fcntl.LOCK_SH); pause(); say('at call')
+try: fcntl.flock(fd, fcntl.LOCK_UN)
+except OSError: say('failed')",
+    );
+    rig.node(0).pause();
+    rig.shell("flock 1/lock true");
+    job.go_until_asleep_in(&["request_wait_answer", "fuse_"]);
+    rig.node(0).resume();
+    job.expect(&["failed"]);
+    rig.node(0).wait();
+    rig.finish();
+}
+
+#[test]
+fn an_attribute_is_durable_though_another_job_has_the_file_open_for_writing() {
+    let rig = Rig::new(&["--confirm-within", "1h", "--lazy-names"]);
+    rig.put("f", "old");
+    let look = || rig.shell("cd 1; stat -c '%a %s' f; getfattr -d f; lsattr f");
+    let _logger = rig.job("os.open('f', os.O_WRONLY); pause()");
+    for change in
+        ["chmod 751 f", "truncate -s 1 f", "setfattr -n user.a -v b f", "chattr +a f", "chattr -a f"]
+    {
+        let before = look();
+        rig.shell(&format!("cd 0; {change}"));
+        rig.replace_node(Fault::Kill, || assert_ne!(look(), before, "{change}"));
+    }
+    rig.finish();
+}
+
+#[test]
+fn whoever_has_inherited_a_lost_lock_or_mapping_fails() {
+    let ways =
+        [("fcntl.flock(fd, fcntl.LOCK_EX)", "None"), ("None", "(pages := mmap.mmap(fd, 0)).write(b'BAD')")];
+    for (by_agent, by_job) in ways {
+        let rig = Rig::new(&[]);
+        rig.shell("chmod 777 1; printf old > 1/file");
+        let agent = rig.job(&format!(
+            "fd = os.open('file', os.O_RDWR); {by_agent}
+job = child(lambda: (os.setsid(), os.setuid(7001), {by_job}, pause(), attempt('job', lambda: put('done'))))
+os.close(fd); ending(job)"
+        ));
+        rig.replace_node(Fault::Kill, || {});
+        agent.expect(&["job: EIO"]);
+        rig.finish();
+    }
+}
+
+#[test]
+fn so_does_a_daemon_that_has_the_file_only_as_one_of_many_mappings() {
+    let rig = Rig::new(&[]);
+    rig.put("file", "old");
+    let starter = rig.job(
+        "from ctypes import *; libc = CDLL(None); libc.mmap.restype = c_void_p
+fd = os.open('file', os.O_RDWR); pages = libc.mmap(None, 3, 3, mmap.MAP_SHARED, fd, c_long(0)); os.close(fd)
+others = [mmap.mmap(-1, 1 << 20) for _ in range(200)]
+child(lambda: (os.setsid(), memmove(pages, b'BAD', 3), pause(), attempt('daemon', lambda: put('done'))))",
+    );
+    starter.wait();
+    rig.replace_node(Fault::Kill, || {});
+    expect_of_daemon(&starter, "daemon: EIO");
+    rig.finish();
+}
+
+#[test]
+fn and_one_that_a_barred_job_leaves_behind() {
+    let rig = Rig::new(&[]);
+    let job = loser(
+        &rig,
+        "lose(); pause(); attempt('job', lambda: put('done'))
+def detach(): os.setsid(); child(lambda: (pause('orphan'), attempt('daemon', lambda: put('done'))))
+os.closerange(3, 99); ending(child(detach))",
+    );
+    rig.replace_node(Fault::Kill, || {});
+    job.expect(&["job: EIO"]);
+    job.go("orphan");
+    wait_until("the daemon", || job.log().contains("daemon: "));
+    job.expect(&["job: EIO", "daemon: EIO"]);
+    rig.finish();
+}
+
+#[test]
+fn a_script_fails_whose_step_has_ended_without_hearing_of_its_loss() {
+    let steps = [
+        ("None", "os.dup2(1, fd)", "next: EIO"),
+        ("os.setpgid(0, 0)", "None", "next: EIO"),
+        ("os.setsid()", "None", "next: EIO"),
+    ];
+    for (beginning, end, outcome) in steps {
+        let rig = Rig::new(&[]);
+        let script = loser(
+            &rig,
+            &format!(
+                "ending(child(lambda: ({beginning}, fd := lose(), pause(), {end})))
+ending(child(lambda: attempt('next', lambda: put('done'))))"
+            ),
+        );
+        rig.replace_node(Fault::Kill, || {});
+        script.expect(&[outcome]);
+        rig.finish();
+    }
+}
+
+#[test]
+fn an_agents_log_serves_later_jobs_though_one_has_lost_a_line() {
+    let rig = Rig::new(&[]);
+    rig.put("log", "old");
+    let agent = rig.job(
+        "fd = os.open('log', os.O_WRONLY | os.O_APPEND); pause()
+def job(work): ending(child(lambda: (os.setsid(), work())))
+job(lambda: (os.write(fd, b'BAD'), pause('written'), attempt('loser', lambda: os.write(fd, b'BAD'))))
+job(lambda: attempt('later', lambda: (os.write(fd, b'new'), os.close(fd))))",
+    );
+    rig.set_failpoints(NO_COMMITS);
+    agent.go("half");
+    agent.wait_for_log("at written");
+    rig.replace_node(Fault::Kill, || {});
+    agent.go("written");
+    agent.expect(&["loser: EIO", "later: (3, None)"]);
+    assert_eq!(rig.get("log"), "oldnew");
+    rig.finish();
+}
+
+#[test]
+fn a_lost_lock_bars_neither_an_agent_that_has_closed_the_file_nor_a_job_that_only_reads_it() {
+    let rig = Rig::new(&[]);
+    rig.put("file", "old");
+    let reader =
+        rig.job("os.dup(os.open('file', os.O_RDONLY)); pause(); attempt('reader', lambda: put('read'))");
+    let agent = rig.job(
+        "fd = os.open('file', os.O_RDONLY)
+job = child(lambda: (os.setsid(), fcntl.flock(fd, fcntl.LOCK_EX), pause(), attempt('job', lambda: put('job'))))
+os.close(fd); say('at closed'); ending(job); attempt('agent', lambda: put('agent'))",
+    );
+    agent.wait_for_log("at closed");
+    rig.replace_node(Fault::Kill, || {});
+    agent.expect(&["job: EIO", "agent: done"]);
+    reader.expect(&["reader: done"]);
+    rig.finish();
+}
