@@ -1,7 +1,5 @@
 # A fenced node answered an unlock
 
-**Open.**
-
 ## How it showed
 
 It failed [the hour on `6c2263db`](../checks/final-runs-6c2263db.md), by one call of 93.6 million. A node had been stopped for 6 s, and recovered. In the 15 ms between waking and hearing of its fence,
@@ -13,9 +11,13 @@ This is from reading: the record does not say which of the two the call was. But
 
 No lock has two holders by this, and no byte is wrong. But the program is not told that its lock had ended long before, until its next call fails.
 
-## The route
+## Fix
 
-End the lock, and then wait for the lease before replying, as [`statfs`](a-fenced-node-answered-statfs.md) does. An unlock would then wait through a stall of the disk.
-That is the second call of this kind, so the better rule is one test of the lease before every reply that reports success, with a list of the exceptions.
+It was the second call of this kind, after [`statfs`](a-fenced-node-answered-statfs.md). So the dispatcher now waits for the lease before each success (`under_lease`, in `calls/confirming.rs`).
+The exceptions are the answers that the kernel keeps. Those are fixed under a file's lock, and a wait after that would let a recall overtake them.
 
-Neither has been tried, and there is no test. It was found when there was no time left to run the hour again.
+An unlock, or the close of a file that is only read, now waits through a stall of the disk.
+
+## Test
+
+`a_node_that_wakes_fenced_confirms_no_unlock`, in `tests/rejoining/losses.rs`.
