@@ -1,6 +1,5 @@
 //! Writing into a file's buffer. A write reserves all the space that its write-back could need.
 
-use std::cell::Cell;
 use std::ops::Range;
 
 use allmend_format::FileId;
@@ -47,7 +46,6 @@ impl Fs {
     ) -> Result<(u64, Growth)> {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
         let is_page = matches!(at, WriteAt::Within(_));
-        let is_watched = Cell::new(false);
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
             let locked = match self.growable(handle.file(), space).await {
@@ -78,12 +76,14 @@ impl Fs {
                     Growth::prepare(self, &locked, size).await?
                 }
             };
-            // See `confirm_if_open_elsewhere`.
-            is_watched.set(!is_page && self.is_open_elsewhere(&locked).await?);
+            // See `confirm_if_open_elsewhere`. The lock is kept meanwhile, since more of the caller's append may follow.
+            let must_confirm = !is_page && self.is_open_elsewhere(&locked).await?;
             if is_last {
-                return Box::pin(self.write_set_aside(&locked, offset, &data))
-                    .await
-                    .map(|()| (offset, growth));
+                Box::pin(self.write_set_aside(&locked, offset, &data)).await?;
+                if must_confirm {
+                    self.commit_all().await?;
+                }
+                return Ok((offset, growth));
             }
             let staged = self.stage(&locked, offset, &data, space, is_page).await;
             let is_stream = || locked.buffer.borrow().as_ref().is_some_and(|it| it.sent_blocks > 0);
@@ -100,6 +100,11 @@ impl Fs {
                 || self.buffered.blocks.get() >= NODE_BLOCKS_MAX
             {
                 Box::pin(self.write_back(&locked)).await?;
+            }
+            if must_confirm {
+                // A failure is counted in the inode, as that of any buffered write.
+                _ = Box::pin(self.write_back(&locked)).await;
+                self.commit_all().await?;
             }
             Ok((offset, growth))
         };
@@ -119,9 +124,6 @@ impl Fs {
         };
         if is_page && matches!(written, Err(Error::NoSpace)) {
             self.lock_waits.note_refused_page(handle.file());
-        }
-        if written.is_ok() && is_watched.get() {
-            Box::pin(self.confirm_writes(handle.file())).await?;
         }
         written
     }

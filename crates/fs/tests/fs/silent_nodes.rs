@@ -253,7 +253,8 @@ fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_i
             let write = |seed| {
                 let handle = handle.clone();
                 other.run(async move |fs| {
-                    fs.write(&handle, WriteAt::Offset(0), &noise(seed, BYTES)).await.unwrap()
+                    // Only a page stays buffered while another node has the file open.
+                    fs.write(&handle, WriteAt::Within(0), &noise(seed, BYTES)).await.unwrap()
                 })
             };
             let is_raced = call == "execute beside a write";
