@@ -2,6 +2,7 @@
 //!
 //! Node 0 is the one that is replaced, and node 1 acts meanwhile.
 
+mod descriptors;
 mod jobs;
 mod losses;
 mod names;

@@ -90,6 +90,7 @@ impl Args {
         }
         let heir = Heir::take(link, &options).await?;
         let join = async {
+            allmend_env::failpoint("mount.heir.before_join").await;
             let disk = match reached {
                 Some(disk) => disk,
                 None => {

@@ -235,7 +235,7 @@ impl Adapter {
     fn abandon(&self, waiting: &Waiting) {
         allmend_env::reached("a call was abandoned");
         waiting.is_abandoned.set(true);
-        self.abandon_on_record(waiting.header.unique);
+        self.abandon_on_record(waiting.header.unique, waiting.flush.as_ref());
         waiting.interrupt.raise();
         // A lock's owner is an address in the kernel (`fuse_lock_owner_id`), which the next process may get.
         waiting.flush.iter().for_each(|flush| self.end_locks(flush));

@@ -25,7 +25,8 @@ impl Request {
         arguments.advance(size_of::<InHeader>());
         let mut request = Self { header, arguments };
         // Newer kernels name whichever thread has sent the page off. It may be in the middle of a call of its own.
-        if request.is_write_back() {
+        // So it is with a release, which follows the last reply to a read-ahead in the name of the node's own thread.
+        if request.is_write_back() || request.is_programs_release() {
             request.header.thread = 0;
         }
         // As for any other change, the request's inode is to be the one that changes. The kernel names the source.
@@ -39,6 +40,12 @@ impl Request {
     pub fn is_write_back(&self) -> bool {
         self.opcode() == Some(Opcode::Write)
             && self.peek().is_ok_and(|write: TransferIn| write.flags & WRITE_CACHE != 0)
+    }
+
+    /// Whether it ends a descriptor of a program's. The node's own have the handle zero.
+    fn is_programs_release(&self) -> bool {
+        matches!(self.opcode(), Some(Opcode::Release | Opcode::Releasedir))
+            && self.peek().is_ok_and(|handle: u64| handle != 0)
     }
 
     /// `None` for one that this program does not know.
@@ -97,6 +104,17 @@ mod tests {
             Request::parse(&[header.as_bytes(), write.as_bytes()].concat()).unwrap().header.thread
         };
         assert_eq!([0, WRITE_CACHE].map(thread_of), [7, 0]);
+    }
+
+    #[test]
+    fn only_the_release_of_the_nodes_own_descriptor_has_a_sender() {
+        for opcode in [Opcode::Release, Opcode::Releasedir] {
+            let header = InHeader { opcode: opcode as u32, thread: 7, ..Default::default() };
+            let thread_of = |handle: u64| {
+                Request::parse(&[header.as_bytes(), handle.as_bytes()].concat()).unwrap().header.thread
+            };
+            assert_eq!([0, 1].map(thread_of), [7, 0]);
+        }
     }
 
     #[test]

@@ -23,6 +23,8 @@ pub enum Note {
     Barred,
     /// The advisory locks that other nodes hold in trust.
     Bequest,
+    /// The closes that have ended some of those since.
+    Closes,
     /// A request with this number, which the kernel cannot send again.
     Request(u64),
 }
@@ -34,6 +36,7 @@ impl Note {
         match self {
             Self::Barred => 1,
             Self::Bequest => 2,
+            Self::Closes => 3,
             Self::Request(unique) => Self::FIRST_REQUEST + unique,
         }
     }

@@ -16,7 +16,7 @@ use allmend_fs::FileId;
 use allmend_fuse::protocol::abi::Opcode;
 use allmend_fuse::protocol::request::Request;
 use allmend_fuse::tables::{Field, Note, Tables};
-use allmend_fuse::{Features, Kernel, Reply, handshake, reply_for_any_inode};
+use allmend_fuse::{Features, Kernel, Reply, handshake, note_dismissal, reply_for_any_inode};
 use bytes::Bytes;
 use rustix::io::Errno;
 
@@ -152,7 +152,8 @@ impl Heir {
         self.held.borrow_mut().push(Some(bytes));
         if is_awaited {
             let kept_until = Instant::from_nanos(self.tables.header.get(Field::CallersKeptUntil));
-            let (held, device) = (Rc::downgrade(&self.held), self.device.clone());
+            let (held, device, tables) =
+                (Rc::downgrade(&self.held), self.device.clone(), self.tables.clone());
             // A killed program closes its files one after the other.
             let delay = if request.opcode() == Some(Opcode::Flush) { Duration::ZERO } else { WATCHED_AFTER };
             spawn(async move {
@@ -160,6 +161,7 @@ impl Heir {
                 while held.strong_count() > 0 {
                     if allmend_env::timeout(WATCHED_AFTER, procfs::killed(thread, false)).await.is_ok() {
                         held.upgrade()?.borrow_mut().get_mut(index)?.take()?;
+                        note_dismissal(&tables, &request);
                         device.reply(unique, Err(Errno::INTR));
                         break;
                     }

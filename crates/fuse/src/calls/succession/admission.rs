@@ -155,6 +155,9 @@ impl Adapter {
             }
             succession.stop_working();
         };
+        if opcode == Opcode::Open {
+            allmend_env::failpoint("fuse.open.recorded").await;
+        }
         (answer, Some(admitted))
     }
 
@@ -309,10 +312,5 @@ impl Adapter {
             answer.iter_mut().for_each(Reply::grant_nothing);
         }
         answer
-    }
-
-    /// Notes that the request with this number has been failed, though its call runs on.
-    pub(in crate::calls) fn abandon_on_record(&self, unique: u64) {
-        self.succession.get().inspect(|it| it.tables.write_note(Note::Request(unique & !RESENT), &[]));
     }
 }

@@ -169,6 +169,7 @@ impl Adapter {
         };
         let open = self.open_by_number(succession);
         let lost = self.fs.inherit(&bequest, |number| open.get(&number).map(|file| &file.handle)).await?;
+        self.end_locks_of_dismissed(succession);
         Ok(lost.iter().filter_map(|number| succession.descriptors.borrow().get(number).copied()).collect())
     }
 }

@@ -10,12 +10,14 @@
 //! - `risks` keeps the list of who would lose something, and keeps it short.
 //! - `descriptors` keeps the table of what is open.
 //! - `directories` makes up for the moves that no node has heard of.
+//! - `dismissed` makes up for the calls that were failed while no node served.
 //! - `verdict` finds who has lost what.
 //! - `takeover` is a successor's first work, and `handover` the last work of a node that is upgraded.
 
 mod admission;
 mod descriptors;
 mod directories;
+mod dismissed;
 mod handover;
 mod risks;
 mod takeover;
@@ -32,9 +34,10 @@ use tokio::sync::Notify;
 
 pub use self::admission::RESENT;
 use self::descriptors::Descriptor;
+pub use self::dismissed::note_dismissal;
 use self::risks::Risks;
 use super::Adapter;
-use crate::tables::{Record, Tables};
+use crate::tables::{Note, Record, Tables};
 
 /// A thread, and the process group that it was in when it called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -175,6 +178,9 @@ pub struct Succession {
 
 impl Succession {
     fn enter(&self, phase: Phase) {
+        if phase == Phase::Serving {
+            self.tables.write_note(Note::Closes, &[]);
+        }
         self.phase.set(phase);
         self.change.notify_waiters();
     }

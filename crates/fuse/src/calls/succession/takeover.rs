@@ -68,7 +68,8 @@ impl Adapter {
             }
         });
         let mut open = FxHashMap::<NodeId, Vec<Descriptor>>::default();
-        for descriptor in Vec::from_iter(succession.descriptors.borrow().values().copied()) {
+        let recorded = Vec::from_iter(succession.descriptors.borrow().values().copied());
+        for descriptor in recorded {
             match unanswered.contains(&descriptor.request()) || self.inode(descriptor.inode()).is_err() {
                 true => succession.remove_descriptor(descriptor.handle()),
                 false => open.entry(descriptor.inode()).or_default().push(descriptor),

@@ -1,0 +1,99 @@
+//! A successor has just the descriptors and the locks that the kernel's programs have.
+
+use rustix::process::{Pid, kill_process};
+
+use super::rig::{Fault, Rig, mounts, node_of};
+use crate::common::network::disk_path;
+use crate::common::{Signal, wait_until};
+
+/// Waits until nothing is open on node 0, and then has it replaced once more, without the `file`.
+fn expect_nothing_left(rig: Rig) {
+    wait_until("every release", || rig.node(0).counter("/fuse/open") == 0);
+    rig.shell("rm 0/file");
+    rig.upgrade();
+    rig.finish();
+}
+
+/// Kills `process`, and waits until it has closed its files. It is not reaped.
+fn kill_unreaped(process: u32) {
+    kill_process(Pid::from_raw(process as i32).unwrap(), Signal::KILL).unwrap();
+    let status = || std::fs::read_to_string(format!("/proc/{process}/status")).unwrap();
+    wait_until("its end", || status().contains("(zombie)"));
+}
+
+/// Kills node 0, and keeps its successor from the disk while `meanwhile` runs.
+fn without_a_node(rig: &Rig, meanwhile: impl FnOnce()) {
+    let (mount, path) = (rig.node(0), [disk_path(0)]);
+    let first = node_of(&mount);
+    rig.end_node(Fault::Kill, || rig.cut(&[(&path, &path)]));
+    wait_until("a successor", || node_of(&mount) != first);
+    meanwhile();
+    rig.cut(&[]);
+    wait_until("the takeover", || mounts(&mount) == 2);
+}
+
+const OPENER: &str = "os.stat('file'); pause(); say(get('file'))";
+
+#[test]
+fn an_open_that_was_recorded_and_not_answered_is_made_once() {
+    for is_killed in [false, true] {
+        let rig = Rig::new(&[]);
+        rig.put("file", "bytes");
+        let job = rig.job(OPENER);
+        rig.set_failpoints("fuse.open.recorded hold");
+        job.go("half");
+        rig.node(0).wait_for_failpoint("fuse.open.recorded");
+        if is_killed {
+            without_a_node(&rig, || kill_unreaped(job.pid()));
+        } else {
+            rig.renew(Fault::Kill);
+            job.expect(&["bytes"]);
+        }
+        expect_nothing_left(rig);
+    }
+}
+
+#[test]
+fn a_job_that_is_killed_while_there_is_no_node_leaves_no_file_open() {
+    let rig = Rig::new(&[]);
+    rig.put("file", "bytes");
+    let job = rig.job("os.open('file', os.O_RDONLY); pause()");
+    // It is let go only when the other's release has waited for as long.
+    let later = rig.job("pause(); say('at call'); os.statvfs('.')");
+    without_a_node(&rig, || {
+        kill_unreaped(job.pid());
+        later.go_until_asleep_in(&["request_wait", "fuse"]);
+        kill_unreaped(later.pid());
+    });
+    expect_nothing_left(rig);
+}
+
+#[test]
+fn the_lock_of_a_process_that_is_killed_during_an_upgrade_ends() {
+    for (old, new) in [("fuse.handover.bequeathed", ""), ("", "mount.heir.before_join")] {
+        let rig = Rig::new(&[]);
+        rig.put("file", "bytes");
+        let pool = rig.job(
+            "fd = os.open('file', os.O_WRONLY); fcntl.lockf(fd, fcntl.LOCK_EX, 1, 1)
+worker = child(lambda: (fcntl.lockf(fd, fcntl.LOCK_EX, 1, 0), pause('locked')))
+pause(); os.kill(worker, 9); ending(worker); pause('reaped')",
+        );
+        pool.wait_for_log("at locked");
+        let hold = |name: &str| if name.is_empty() { String::new() } else { format!("{name} hold") };
+        let mount = rig.node(0);
+        mount.set_failpoints(&hold(old));
+        mount.set_later_failpoints(&hold(new));
+        mount.signal(Signal::HUP);
+        mount.wait_for_failpoint(&[old, new].concat());
+        pool.go("half");
+        pool.wait_for_log("at reaped");
+        mount.set_failpoints("");
+        wait_until("the upgrade", || mounts(&mount) == 2);
+        let rival = "fd = os.open('file', os.O_WRONLY)
+for at in 0, 1: attempt(at, lambda: fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, at))";
+        rig.start_job(1, rival).expect(&["0: None", "1: EAGAIN"]);
+        pool.go("reaped");
+        pool.expect(&[]);
+        rig.finish();
+    }
+}
