@@ -345,7 +345,7 @@ fn up_with_a_guest(farm: &Farm) -> [Process; 2] {
     farm.shell("kill -9 $(cat ../pid/node0)");
     up.wait_for_log("node0 has ended");
     let guest = farm.start(allmend(up.wait_for_log("allmend mount").split_whitespace().skip(1)));
-    guest.wait_for_log(" mounted ");
+    guest.wait_for_log(allmend_rig::MOUNTED);
     [up, guest]
 }
 

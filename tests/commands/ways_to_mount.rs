@@ -82,10 +82,10 @@ fn only_a_new_mount_refuses_a_disk_that_admits_anyone_and_not_if_its_users_are_t
         farm.run_command(mount(options)).expect_refusal("--trust-local-users");
     }
     let first = farm.start(mount(&["--rejoin", "--trust-local-users"]));
-    first.wait_for_log(" mounted ");
+    first.wait_for_log(allmend_rig::MOUNTED);
     fs::write(dir.join("frame"), "pixels").unwrap();
     let second = farm.start(mount(&["--rejoin", "--name", "second"]));
-    second.wait_for_log(" mounted ");
+    second.wait_for_log(allmend_rig::MOUNTED);
     assert!(first.wait().success());
     farm.run_command(mount(&["--rejoin", "--reload"])).expect_success();
     farm.must(["fence", &farm.url(), "second"]);

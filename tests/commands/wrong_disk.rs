@@ -85,7 +85,7 @@ fn a_new_mount_of_ups_disk_does_not_take_another_disk_on_the_same_port_for_its_o
     let _impostor = farm.start_impostor();
     farm.must(["mkfs", &farm.url()]);
     let node = mount();
-    let has_mounted = || node.log().contains(" mounted ");
+    let has_mounted = || node.log().contains(allmend_rig::MOUNTED);
     wait_until("the mount has ended or begun", || has_mounted() || node.exit_status().is_some());
     assert!(!has_mounted() && node.log().contains("has not proved"), "{}", node.log());
     up.terminate();

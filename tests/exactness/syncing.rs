@@ -143,7 +143,7 @@ fn a_node_that_is_killed_with_its_watchdog_exits_though_they_are_the_last_in_the
         fs::create_dir(&dir).unwrap();
         command.args(["--mount", env!("CARGO_BIN_EXE_allmend"), "mount", &farm.url()]).arg(dir);
         let node = farm.start(command);
-        node.wait_for_log(" mounted ");
+        node.wait_for_log(allmend_rig::MOUNTED);
         let watchdog = fs::read_to_string(format!("/proc/{0}/task/{0}/children", node.pid())).unwrap();
         let pids = [node.pid() as i32, watchdog.trim().parse().unwrap()];
         let signal =

@@ -222,7 +222,7 @@ impl Rig {
     /// Waits until `node` has mounted, and puts load on it.
     #[track_caller]
     pub fn admit(&self, index: usize, node: Arc<Node>) -> Arc<Life> {
-        let line = node.wait_for_log(" mounted ");
+        let line = node.wait_for_log(allmend_rig::MOUNTED);
         let (slot, generation) = line.rsplit(' ').next().and_then(|id| id.split_once('.')).unwrap();
         let (slot, generation) = (slot.parse().unwrap(), generation.parse().unwrap());
         let worker =
