@@ -26,7 +26,8 @@ install -Dm644 -t %{buildroot}/usr/lib/systemd/system packaging/allmend@.service
 install -Dm644 packaging/sysctl.conf %{buildroot}/usr/lib/sysctl.d/60-allmend.conf
 install -Dm644 packaging/modules.conf %{buildroot}/usr/lib/modules-load.d/allmend.conf
 install -Dm644 -t %{buildroot}/usr/share/allmend packaging/alerts.yml packaging/dashboard.json packaging/example.conf
-install -Dm644 -t %{buildroot}/usr/share/allmend/gateway packaging/gateway/*
+install -Dm644 -t %{buildroot}/usr/share/allmend/gateway packaging/gateway/*.conf
+install -Dm755 -t %{buildroot}/usr/share/allmend/gateway packaging/gateway/start-ganesha
 install -Dm755 -t %{buildroot}/usr/share/allmend packaging/prune-updatedb packaging/keep-trust
 install -Dm644 -t %{buildroot}/usr/share/doc/allmend docs/*.md SECURITY.md LICENSE
 install -Dm644 -t %{buildroot}/usr/share/man/man8 manual/man8/*

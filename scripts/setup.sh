@@ -11,7 +11,7 @@ as_root() {
 }
 
 apt_get() {
-    as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600 "$@" </dev/null
+    as_root env DEBIAN_FRONTEND=noninteractive apt-get -qq -o DPkg::Lock::Timeout=600 ${apt_options[@]+"${apt_options[@]}"} "$@" </dev/null
 }
 
 missing_packages() {
@@ -30,19 +30,37 @@ need_packages() {
     fi
     mapfile -t missing < <(missing_packages "$@")
     ((${#missing[@]})) || return 0
-    echo "Installing ${missing[*]}"
-    (
-        policy=/usr/sbin/policy-rc.d
-        if [[ ! -e $policy ]]; then
-            trap 'as_root rm -f $policy' EXIT
-            as_root sh -c "printf '#!/bin/sh\nexit 101\n' >$policy && chmod +x $policy"
-        fi
-        apt_get update
-        apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
-        # To make room for those, apt removes a backport that conflicts with them, even one that we need.
-        mapfile -t missing < <(missing_packages "$@")
-        ((${#missing[@]} == 0)) || apt_get install -y --no-install-recommends "${missing[@]}" >/dev/null
-    )
+    install_packages "${missing[@]}"
+    # To make room for those, apt removes a backport that conflicts with them, even one that we need.
+    mapfile -t missing < <(missing_packages "$@")
+    ((${#missing[@]} == 0)) || install_packages "${missing[@]}"
+}
+
+install_packages() (
+    echo "Installing $*"
+    policy=/usr/sbin/policy-rc.d
+    if [[ ! -e $policy ]]; then
+        trap 'as_root rm -f $policy' EXIT
+        as_root sh -c "printf '#!/bin/sh\nexit 101\n' >$policy && chmod +x $policy"
+    fi
+    apt_get update
+    apt_get install -y --no-install-recommends -o Dpkg::Options::=--force-confold "$@" >/dev/null
+)
+
+# Debian 12's own Ganesha ignores POSIX ACLs. This takes the one in its backports, and adds no source to the machine.
+need_ganesha() {
+    grep -qs acl_get_fd /usr/lib/*/ganesha/libfsalvfs.so && return
+    grep -qsx VERSION_CODENAME=bookworm /etc/os-release || return 0
+    local work apt_options
+    work=$(mktemp -d)
+    chmod 755 "$work"
+    mkdir -p "$work/lists/partial"
+    printf 'deb [signed-by=/usr/share/keyrings/debian-archive-keyring.gpg] http://deb.debian.org/debian %s main\n' \
+        bookworm bookworm-backports >"$work/sources.list"
+    apt_options=(-o "Dir::Etc::SourceList=$work/sources.list" -o Dir::Etc::SourceParts=- -o "Dir::State::Lists=$work/lists"
+        -o Dir::Cache::pkgcache= -o Dir::Cache::srcpkgcache=)
+    install_packages nfs-ganesha{,-vfs}/bookworm-backports
+    as_root rm -rf "$work"
 }
 
 # need_rust [COMPONENT...]: a toolchain as new as Cargo.toml asks for. It never changes the user's default.

@@ -20,6 +20,7 @@ fn rig() -> Rig {
     let rig = Rig::new(&["--export"]);
     fs::write(rig.dir().join("clients.py"), include_str!("clients.py")).unwrap();
     fs::write(rig.dir().join("scenarios.py"), include_str!("scenarios.py")).unwrap();
+    fs::write(rig.dir().join("guards.py"), include_str!("guards.py")).unwrap();
     rig
 }
 
@@ -48,7 +49,10 @@ impl Gateway {
         let changes = [("/mnt/farm", &*mount), ("192.0.2.0/24", "127.0.0.1")];
         configure(&path, include_str!("../../packaging/gateway/ganesha.conf"), &changes);
         let prepare = "mkdir -p /var/lib/nfs/ganesha /run/ganesha /run/rpcbind; rpcbind";
-        let server = serve(rig, prepare, &format!("ganesha.nfsd -F -L STDOUT -f {}", path.display()));
+        let starter = rig.dir().join("start-ganesha");
+        configure(&starter, include_str!("../../packaging/gateway/start-ganesha"), &[]);
+        let server =
+            serve(rig, prepare, &format!("sh {} -F -L STDOUT -f {}", starter.display(), path.display()));
         server.wait_for_log("NFS SERVER INITIALIZED");
         let addresses =
             vec![format!("nfs://127.0.0.1{mount}?version=3"), "nfs://127.0.0.1/farm?version=4".into()];
@@ -194,4 +198,59 @@ fn an_nfs_handle_outlives_its_server_and_its_mount_and_is_good_on_another_gatewa
     expect_success(client);
     drop(first_mount);
     gateway.finish(&rig);
+}
+
+/// Runs a function of `guards.py`, and returns what it has printed.
+#[track_caller]
+fn guard(rig: &Rig, gateway: &Gateway, name: &str) -> String {
+    let mut command = Command::new("/usr/bin/python3");
+    command.arg("-uB").arg(rig.dir().join("guards.py")).arg(name).arg(rig.dir()).arg(rig.url());
+    command.args(&gateway.addresses).env("ALLMEND", env!("CARGO_BIN_EXE_allmend"));
+    rig.run_command(command).expect_success()
+}
+
+#[track_caller]
+fn expect_guarded(serve: fn(&Rig, usize) -> Gateway, name: &str) {
+    let rig = rig();
+    guard(&rig, &serve(&rig, 0), name);
+}
+
+#[test]
+fn an_nfs_client_empties_only_a_file_that_he_may_write() {
+    expect_guarded(Gateway::ganesha, "empties");
+}
+
+#[test]
+fn an_nfs_client_is_held_to_acls_as_on_a_node() {
+    expect_guarded(Gateway::ganesha, "acls");
+}
+
+#[test]
+fn an_nfs_client_can_neither_change_nor_link_a_set_id_program() {
+    expect_guarded(Gateway::ganesha, "set_id");
+}
+
+#[test]
+fn no_nfs_client_has_a_lost_write_confirmed_because_another_has_had_the_error() {
+    expect_guarded(Gateway::ganesha, "commits");
+}
+
+#[test]
+fn a_program_that_was_saved_over_nfs_can_soon_be_run() {
+    expect_guarded(Gateway::ganesha, "runs");
+}
+
+#[test]
+fn an_smb_client_deletes_no_file_but_the_one_that_it_has_open() {
+    expect_guarded(Gateway::samba, "deletes");
+}
+
+#[test]
+fn two_nfs_servers_that_start_together_have_different_epochs() {
+    let rig = rig();
+    configure(&rig.dir().join("start"), include_str!("../../packaging/gateway/start-ganesha"), &[]);
+    let said =
+        rig.shell("cd ..; ln -s /bin/echo ganesha.nfsd; for _ in 1 2; do PATH=$PWD:$PATH sh start -F; done");
+    let (first, second) = said.trim().split_once('\n').unwrap();
+    assert!(first.starts_with("-F -E ") && first != second, "{said}");
 }

@@ -244,3 +244,27 @@ fn handles_outlive_a_takeover_even_of_a_file_whose_pages_were_lost() {
     wait_until("the kernel to forget it", || cache.read(&rig, 0).as_deref() == Ok("saved"));
     rig.finish();
 }
+
+#[test]
+fn a_handle_that_passes_for_an_alias_of_a_live_directory_is_stale_and_leaves_that_in_its_place() {
+    let farm = Farm::new(2);
+    fs::create_dir(farm.path(1, "shot")).unwrap();
+    let (good, held) = (Handle::of(farm.path(0, "shot")), File::open(farm.path(0, "shot")).unwrap());
+    let mut near = good;
+    near.0[2] = good.0[2] & !(8191 << 8) | good.0[2].wrapping_add(2 << 8) & 8191 << 8;
+    let open = |handle: Handle, node| {
+        let mount = farm.path(node, "");
+        let call = std::thread::spawn(move || handle.open_as(&mount, libc::O_RDONLY).map(drop));
+        wait_until("an answer", || call.is_finished());
+        call.join().unwrap()
+    };
+    for _ in ["trusted", "doubted"] {
+        assert_eq!(open(near, 0), Err(Errno::STALE));
+        assert_eq!(path_of(&held), farm.path(0, "shot"));
+        farm.shell("chmod 775 1/shot");
+    }
+    farm.mount(2);
+    assert_eq!([open(near, 2), open(good, 2)], [Err(Errno::STALE), Ok(())]);
+    drop(held);
+    farm.finish();
+}

@@ -116,6 +116,11 @@ pub trait Kernel {
         None
     }
 
+    /// Whether the request of `thread` comes from an overlay.
+    fn is_in_overlay(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// The start of the command line of `process`.
     fn command_of(&self, _process: u32) -> LocalBoxFuture<'static, Option<String>> {
         Box::pin(async { None })

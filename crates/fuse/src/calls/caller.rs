@@ -23,6 +23,8 @@ pub struct Sender<'a> {
     pub keeps_set_id: Option<bool>,
     /// The directories of which the kernel may mark one dead if the call succeeds.
     pub doomed: Vec<FileId>,
+    /// Whether an overlay has lent it its mounter's capabilities, which `/proc` does not show.
+    has_loan: bool,
 }
 
 impl Sender<'_> {
@@ -79,7 +81,13 @@ impl Caller for Sender<'_> {
         let is_mapped = |ranges: &[std::ops::Range<u64>], id: u32| {
             capability != Capability::SysAdmin && ranges.iter().any(|range| range.contains(&id.into()))
         };
-        credentials.capabilities >> capability as u32 & 1 != 0
+        // The kernel has checked those already.
+        let is_lent = self.has_loan
+            && matches!(
+                capability,
+                Capability::DacOverride | Capability::DacReadSearch | Capability::Fowner | Capability::Chown
+            );
+        (is_lent || credentials.capabilities >> capability as u32 & 1 != 0)
             && credentials.mapped_ids.as_ref().is_none_or(|[users, groups]| {
                 is_mapped(users, uid) && (gid == ANY_GROUP || is_mapped(groups, gid))
             })
@@ -88,10 +96,20 @@ impl Caller for Sender<'_> {
 
 impl Adapter {
     pub(super) fn sender(&self, request: &Request) -> Sender<'_> {
+        self.sender_with(request.header, OnceCell::new())
+    }
+
+    /// The sender of an earlier request, who then had these `credentials`.
+    pub(super) fn earlier_sender(&self, header: InHeader, credentials: Option<Credentials>) -> Sender<'_> {
+        self.sender_with(header, credentials.into())
+    }
+
+    fn sender_with(&self, header: InHeader, credentials: OnceCell<Option<Credentials>>) -> Sender<'_> {
         Sender {
             kernel: &*self.cache.kernel,
-            header: request.header,
-            credentials: OnceCell::new(),
+            header,
+            credentials,
+            has_loan: self.overlays.has_lent_to(header.thread),
             keeps_set_id: None,
             doomed: Vec::new(),
         }

@@ -39,6 +39,7 @@ const REMEMBERED_MAX: usize = 256 << 10;
 /// A directory gets a second inode only while its first cannot be moved (`moves`).
 const DIRECTORY_ALIASES_MAX: u64 = 32;
 
+const RIVALS_POLL: Duration = Duration::from_millis(50);
 const LINGER_POLL: Duration = Duration::from_millis(1);
 
 /// The files that node ids have lately been found to stand for.
@@ -123,7 +124,12 @@ impl Adapter {
     async fn connect(&self, inode: &Rc<Inode>) -> Result<Attr, Errno> {
         if can_move(inode) {
             inode.file.presence.get_or_init(|| self.fs.be_present_in(inode.file.id));
-            if !self.follow(inode, Cause::Dropped).await {
+            let has_arrived = tokio::select! {
+                biased;
+                () = self.yield_to_rivals(inode) => false,
+                has_arrived = async { self.follow(inode, Cause::Dropped).await } => has_arrived,
+            };
+            if !has_arrived {
                 return Err(GONE);
             }
         }
@@ -131,6 +137,25 @@ impl Adapter {
         let attr = self.fs.getattr(inode.file.id).await.map_err(in_directory)?;
         // It may have moved again, and while the kernel trusts a directory's attributes it walks `..` unasked.
         Ok(Attr { valid_until: Instant::ZERO, ..attr })
+    }
+
+    /// Returns if the directory `inode` must leave its place to another inode, which the kernel has there.
+    ///
+    /// Only a directory's first id may displace one, since any other may as well be that of a removed directory. A walk
+    /// that finds a trusted name asks nothing, so the trust must end for that.
+    async fn yield_to_rivals(&self, inode: &Rc<Inode>) {
+        loop {
+            for rival in inode.file.inodes() {
+                if inode.name().is_none() && rival.name().is_some() && can_move(&rival) {
+                    if FileHandles::alias(inode.file.id, inode.id.0) != Some(0) {
+                        return;
+                    }
+                    let this = self.this.upgrade().expect("it is in use");
+                    allmend_env::spawn(async move { _ = this.cache.expire_name(&rival).await });
+                }
+            }
+            sleep(RIVALS_POLL).await;
+        }
     }
 
     /// Whether a file only waits to be freed. As on a local file system, one that is open here can still be reached.

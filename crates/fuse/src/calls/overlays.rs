@@ -6,19 +6,23 @@
 //!
 //! So a walk that meets a removal or a rename on this node gets the inode that it has in hand, as on a local file system. The
 //! kernel only compares that answer with its dentry, so a wrong one gives nobody a file.
+//!
+//! An overlay also prepares its changes in a directory called `work`, of mode 0, with the capabilities of whoever has mounted it.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Adapter;
 use super::sightings::make_room;
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::receipts::Receipt;
 use crate::kernel::Sight;
+use crate::protocol::abi::{NodeId, Opcode};
+use crate::protocol::request::Request;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
 
@@ -28,6 +32,17 @@ pub struct Overlays {
     /// Nothing is kept until an overlay has shown itself.
     is_met: Cell<bool>,
     taken: RefCell<FxHashMap<Name, Taken>>,
+    /// The threads whose requests are an overlay's own.
+    borrowers: RefCell<FxHashSet<u32>>,
+}
+
+/// While this lasts, a thread has the capabilities of an overlay's mounter.
+pub struct Loan<'a>(&'a Overlays, u32);
+
+impl Drop for Loan<'_> {
+    fn drop(&mut self) {
+        self.0.borrowers.borrow_mut().remove(&self.1);
+    }
 }
 
 struct Taken {
@@ -52,6 +67,10 @@ pub struct Taking<'a> {
 }
 
 impl Overlays {
+    pub fn has_lent_to(&self, thread: u32) -> bool {
+        self.borrowers.borrow().contains(&thread)
+    }
+
     /// An overlay asks for its attributes when it is mounted, and for each directory that it finds.
     pub fn note_attribute(&self, name: &[u8]) {
         if name.starts_with(b"trusted.overlay.") || name.starts_with(b"user.overlay.") {
@@ -71,6 +90,24 @@ impl Drop for Taking<'_> {
 }
 
 impl Adapter {
+    /// Whether `request` is about what may be an overlay's work directory, or a file in it.
+    pub(super) fn may_be_overlays_own(&self, opcode: Opcode, request: &Request) -> bool {
+        let name_of = |id| self.inode(id).ok()?.name();
+        let is_work = |id| name_of(id).is_some_and(|(_, name)| name == "work");
+        self.overlays.is_met.get()
+            && (is_work(request.inode())
+                || name_of(request.inode())
+                    .is_some_and(|(parent, name)| name.starts_with(b"#") && is_work(parent))
+                || matches!(opcode, Opcode::Rename | Opcode::Rename2)
+                    && request.peek().is_ok_and(|id| is_work(NodeId(id))))
+    }
+
+    /// `None` unless `thread` is at work in an overlay.
+    pub(super) async fn note_loan(&self, thread: u32) -> Option<Loan<'_>> {
+        let is_lent = self.cache.kernel.is_in_overlay(thread).await;
+        (is_lent && self.overlays.borrowers.borrow_mut().insert(thread)).then(|| Loan(&self.overlays, thread))
+    }
+
     pub(super) fn taking(&self, names: &[&Name], thread: u32) -> Taking<'_> {
         let mut taking = Taking { adapter: self, names: Vec::new(), thread };
         for &name in names.iter().filter(|_| self.overlays.is_met.get()) {

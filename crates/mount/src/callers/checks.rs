@@ -66,6 +66,11 @@ pub fn is_revalidating_overlay(thread: u32) -> bool {
         && (sleeps_in(thread, b"ovl_revalidate_real") || sleeps_in(thread, b"ovl_dentry_revalidate_common"))
 }
 
+/// See [`Kernel::is_in_overlay`](allmend_fuse::Kernel::is_in_overlay).
+pub fn is_in_overlay(thread: u32) -> bool {
+    bare_registers(thread).is_some() && sleeps_in_any(thread, |function| function.starts_with(b"ovl_"))
+}
+
 /// Only the thread's stack shows how far a `stat` has come. To read that takes `CAP_SYS_ADMIN` on the host, and longer than
 /// all the rest of a call.
 ///
@@ -104,8 +109,12 @@ fn kind_of((number, arguments): Call) -> Check {
 
 /// Whether `function` is among the innermost on the stack of `thread`.
 fn sleeps_in(thread: u32, function: &[u8]) -> bool {
+    sleeps_in_any(thread, |name| name == function)
+}
+
+fn sleeps_in_any(thread: u32, is_it: impl Fn(&[u8]) -> bool) -> bool {
     static STACKS: Kept = Kept::new("stack");
-    let has_it = |stack: &[u8]| stack.split(|byte| b" +.".contains(byte)).any(|name| name == function);
+    let has_it = |stack: &[u8]| stack.split(|byte| b" +.".contains(byte)).any(&is_it);
     STACKS.read(thread, &mut [0; 2048]).is_some_and(has_it)
 }
 

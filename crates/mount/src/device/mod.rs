@@ -326,6 +326,10 @@ impl Kernel for Device {
         }
     }
 
+    fn is_in_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        spawn_blocking(move || checks::is_in_overlay(thread)).map(Result::unwrap_or_default).boxed_local()
+    }
+
     fn is_revalidating_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         spawn_blocking(move || checks::is_revalidating_overlay(thread))
             .map(Result::unwrap_or_default)

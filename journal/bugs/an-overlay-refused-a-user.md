@@ -1,0 +1,11 @@
+# An overlay refused a user
+
+**Found by** a tester (a model).
+
+**How it showed.** A user could not make a name again that he had removed, so an editor's save left no file.
+
+**Cause.** An overlay acts in its work directory with the mounter's capabilities, which `/proc` does not show.
+
+**Fix.** For a request about that directory, the node reads the caller's stack. If an overlay is at work, the kernel's check stands.
+
+**Test.** `tests/exactness/overlays.rs`: `a_user_without_capabilities_saves_in_an_overlay_and_gains_no_right`.
