@@ -15,7 +15,7 @@ use rustix::io::Errno;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{Inode, Name};
 use crate::kernel::Credentials;
-use crate::protocol::abi::{InHeader, Opcode};
+use crate::protocol::abi::{CreateIn, InHeader, NodeId, Opcode};
 use crate::protocol::request::Request;
 
 #[derive(Default)]
@@ -28,7 +28,8 @@ pub struct Servers {
     opened: RefCell<FxHashMap<(u32, Name), Weak<Inode>>>,
 }
 
-/// The last lookup that a thread has made as an ordinary user. An exclusive create always sends one (`LOOKUP_EXCL`).
+/// The last lookup or create that a thread has made as an ordinary user. An exclusive create always sends one (`LOOKUP_EXCL`).
+#[derive(Clone)]
 struct Client {
     name: Vec<u8>,
     header: InHeader,
@@ -43,6 +44,12 @@ fn prune<K: Eq + std::hash::Hash, V>(table: &mut FxHashMap<K, V>, is_wanted: imp
     }
 }
 
+/// The name in a `LOOKUP` or a `CREATE`.
+fn name_in(opcode: Opcode, request: &Request) -> &[u8] {
+    let start = if opcode == Opcode::Create { size_of::<CreateIn>() } else { 0 };
+    request.rest().get(start..).and_then(|rest| rest.split(|byte| *byte == 0).next()).unwrap_or_default()
+}
+
 fn if_open(inode: &Weak<Inode>) -> Option<Rc<Inode>> {
     inode.upgrade().filter(|inode| inode.opens.get() > 0)
 }
@@ -51,10 +58,11 @@ impl Adapter {
     /// Fails if `request` would use root's rights for a client who lacks them.
     pub(super) async fn guard_server(&self, opcode: Opcode, request: &Request) -> Result<(), Errno> {
         match (opcode, request.header.uid) {
-            (Opcode::Lookup, 1..) => self.note_client(request),
+            (Opcode::Lookup | Opcode::Create, 1..) => self.note_client(name_in(opcode, request), request),
+            (Opcode::Create, 0) => self.create_as_client(name_in(opcode, request), request).await?,
             (Opcode::Open, 0) => self.open_as_client(request).await?,
             (Opcode::Link, 0) => {
-                let source = self.inode(crate::protocol::abi::NodeId(request.peek()?))?;
+                let source = self.inode(NodeId(request.peek()?))?;
                 let mode = self.fs.permissions(source.file.id).await.map_err(errno)?.mode;
                 if mode & libc::S_ISUID != 0 || mode & libc::S_ISGID != 0 && mode & libc::S_IXGRP != 0 {
                     return Err(Errno::PERM);
@@ -65,13 +73,12 @@ impl Adapter {
         Ok(())
     }
 
-    fn note_client(&self, request: &Request) {
+    fn note_client(&self, name: &[u8], request: &Request) {
         let (header, kernel) = (request.header, &self.cache.kernel);
-        let name = request.rest().strip_suffix(b"\0").unwrap_or_default().to_vec();
         let credentials = kernel.credentials(header.thread, header.uid, header.gid);
         let mut clients = self.servers.clients.borrow_mut();
         prune(&mut clients, |thread, _| kernel.program_of(*thread).is_some());
-        clients.insert(header.thread, Client { name, header, credentials });
+        clients.insert(header.thread, Client { name: name.to_vec(), header, credentials });
     }
 
     async fn open_as_client(&self, request: &Request) -> Result<(), Errno> {
@@ -84,7 +91,23 @@ impl Adapter {
         {
             return Ok(());
         }
-        let permissions = self.fs.permissions(inode.file.id).await.map_err(errno)?;
+        self.expect_writer(client, inode.file.id).await
+    }
+
+    /// A `CREATE` opens the file that has the name, if the kernel did not know of that.
+    async fn create_as_client(&self, name: &[u8], request: &Request) -> Result<(), Errno> {
+        let (thread, dir) = (request.header.thread, self.inode(request.inode())?.file.id);
+        // An `OPEN` may follow.
+        let client = self.servers.clients.borrow().get(&thread).filter(|it| it.name == name).cloned();
+        let Some(client) = client.filter(|_| self.samba_process(thread).is_none()) else { return Ok(()) };
+        match self.fs.resolve(dir, name).await.map_err(errno)?.0 {
+            Some(file) => self.expect_writer(client, file).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn expect_writer(&self, client: Client, file: FileId) -> Result<(), Errno> {
+        let permissions = self.fs.permissions(file).await.map_err(errno)?;
         permissions.check(&self.earlier_sender(client.header, client.credentials), WRITE).map_err(errno)
     }
 
