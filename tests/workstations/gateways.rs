@@ -44,10 +44,15 @@ fn serve(rig: &Rig, prepare: &str, server: &str) -> Process {
 }
 
 impl Gateway {
+    /// With NFS 3 too, in which a client has no state to lose with its server.
     fn ganesha(rig: &Rig, node: usize) -> Self {
+        Self::ganesha_with(rig, node, &[("Protocols = 4", "Protocols = 3, 4")])
+    }
+
+    fn ganesha_with(rig: &Rig, node: usize, more: &[(&str, &str)]) -> Self {
         let (path, mount) = (rig.dir().join("ganesha.conf"), rig.node(node).root().display().to_string());
         let changes = [("/mnt/farm", &*mount), ("192.0.2.0/24", "127.0.0.1")];
-        configure(&path, include_str!("../../packaging/gateway/ganesha.conf"), &changes);
+        configure(&path, include_str!("../../packaging/gateway/ganesha.conf"), &[&changes, more].concat());
         let prepare = "mkdir -p /var/lib/nfs/ganesha /run/ganesha /run/rpcbind; rpcbind";
         let starter = rig.dir().join("start-ganesha");
         configure(&starter, include_str!("../../packaging/gateway/start-ganesha"), &[]);
@@ -217,7 +222,7 @@ fn expect_guarded(serve: fn(&Rig, usize) -> Gateway, name: &str) {
 
 #[test]
 fn an_nfs_client_empties_only_a_file_that_he_may_write() {
-    expect_guarded(Gateway::ganesha, "empties");
+    expect_guarded(|rig, node| Gateway::ganesha_with(rig, node, &[]), "empties");
 }
 
 #[test]

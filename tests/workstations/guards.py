@@ -46,10 +46,10 @@ def opaque(data):
     return words(len(data)) + data + bytes(-len(data) % 4)
 
 
-def nfs3(procedure, body, port=2049, program=100003):
-    """One request of RFC 1813, by a user who is also in the group 50. libnfs would send others around it."""
+def ask(procedure, body, port=2049, program=100003, version=3):
+    """One request of RFC 1813 or 7530, by a user who is also in the group 50. libnfs would send others around it."""
     who = opaque(words(0) + opaque(b"desk") + words(1000, 1000, 1, 50))
-    request = os.urandom(4) + words(0, 2, program, 3, procedure, 1) + who + words(0, 0) + body
+    request = os.urandom(4) + words(0, 2, program, version, procedure, 1) + who + words(0, 0) + body
     with socket.create_connection(("127.0.0.1", port)) as line, line.makefile("rb") as replies:
         line.sendall(words(1 << 31 | len(request)) + request)
         reply = replies.read(int.from_bytes(replies.read(4), "big") & ~(1 << 31))
@@ -63,10 +63,27 @@ def handle_in(reply):
 
 
 def root():
-    return handle_in(nfs3(1, opaque(f"{farm}/mnt/0".encode()), 20048, 100005))
+    return handle_in(ask(1, opaque(f"{farm}/mnt/0".encode()), 20048, 100005))
+
+
+def create_by_nfs3(name, mode):
+    ask(8, root() + opaque(name) + words(0, 1, mode, 0, 0, 1, 0, 0, 0, 0))
+
+
+def create_by_nfs4(name, mode):
+    def compound(*steps):
+        return ask(1, words(0, 0, len(steps)) + b"".join(steps), version=4)
+
+    callback = words(0) + opaque(b"tcp") + opaque(b"127.0.0.1.0.0") + words(0)
+    client = compound(words(35, 0, 0) + opaque(name) + callback)[-16:]
+    compound(words(36) + client)
+    how = words(1, 0, 2, 16, 2) + opaque(words(0, 0, mode))
+    create = words(18, 0, 2, 0) + client[:8] + opaque(b"owner") + how + words(0) + opaque(name)
+    compound(words(24), words(15) + opaque(b"farm"), create)
 
 
 def empties():
+    """Sends unchecked creates with the size 0, as for `open(O_CREAT | O_TRUNC)`."""
     for name, user, group, mode, may in [
         ("private", 1001, 1001, 0o600, False),
         ("readable", 1001, 50, 0o644, False),
@@ -74,13 +91,19 @@ def empties():
         ("shared", 1001, 50, 0o660, True),
     ]:
         file = make(name, user, group, mode)
-        unchecked_with_size_0 = words(0, 1, mode, 0, 0, 1, 0, 0, 0, 0)
-        assert works(nfs3, 8, root() + opaque(name.encode()) + unchecked_with_size_0) == may, name
+        works(create_by_nfs3, name.encode(), mode)
+        assert works(create_by_nfs4, name.encode(), mode) == may, name
         assert file.read_text() == ("" if may else "scene"), name
 
 
 def acls():
-    table = [(0o600, "u:1005:rw"), (0o660, "u:1000:-"), (0o600, "u:1000:rw"), (0o640, "u:1005:rw"), (0o666, "u:1000:r")]
+    table = [
+        (0o600, "u:1005:rw"),
+        (0o660, "u:1000:-"),
+        (0o600, "u:1000:rw"),
+        (0o640, "u:1005:rw"),
+        (0o666, "u:1000:r"),
+    ]
     for number, (mode, entry) in enumerate(table):
         file = make(f"{number}", 1001, 1000, mode)
         subprocess.run(["setfacl", "-m", entry, file], check=True)
@@ -107,19 +130,21 @@ def set_id():
 
 def commits():
     def allmend(*arguments):
-        return subprocess.run([os.environ["ALLMEND"], *arguments], capture_output=True, text=True, check=False).stdout
+        return subprocess.run(
+            [os.environ["ALLMEND"], *arguments], capture_output=True, text=True, check=False
+        ).stdout
 
     subprocess.run("fallocate -l 4M cache; chmod 666 cache", shell=True, cwd=node, check=True)
-    file = handle_in(nfs3(3, root() + opaque(b"cache")))
+    file = handle_in(ask(3, root() + opaque(b"cache")))
     while not (place := re.search(r"block 0: blocks? (\d+)", allmend("inspect", disk, "inode", "/cache"))):
         time.sleep(0.05)
     bad = {"offset": int(place[1]) * 4096, "bytes": 2 << 20, "reads": False, "writes": True}
     allmend("disk", "faults", "--dir", f"{farm}/disk", "bad_ranges=" + json.dumps([bad]))
     for offset in [0, 1 << 20]:
-        works(nfs3, 7, file + words(0, offset, 1 << 20, 0) + opaque(os.urandom(1 << 20)))
-    assert [works(nfs3, 21, file + words(0, 0, 0)) for _ in range(3)] == [False] * 3
+        works(ask, 7, file + words(0, offset, 1 << 20, 0) + opaque(os.urandom(1 << 20)))
+    assert [works(ask, 21, file + words(0, 0, 0)) for _ in range(3)] == [False] * 3
     Nfs(servers[0] + AS_ARTIST).call("truncate", "cache", c_uint64(0))
-    nfs3(21, file + words(0, 0, 0))
+    ask(21, file + words(0, 0, 0))
 
 
 def runs():

@@ -96,20 +96,11 @@ impl Caller for Sender<'_> {
 
 impl Adapter {
     pub(super) fn sender(&self, request: &Request) -> Sender<'_> {
-        self.sender_with(request.header, OnceCell::new())
-    }
-
-    /// The sender of an earlier request, who then had these `credentials`.
-    pub(super) fn earlier_sender(&self, header: InHeader, credentials: Option<Credentials>) -> Sender<'_> {
-        self.sender_with(header, credentials.into())
-    }
-
-    fn sender_with(&self, header: InHeader, credentials: OnceCell<Option<Credentials>>) -> Sender<'_> {
         Sender {
             kernel: &*self.cache.kernel,
-            header,
-            credentials,
-            has_loan: self.overlays.has_lent_to(header.thread),
+            header: request.header,
+            credentials: OnceCell::new(),
+            has_loan: self.overlays.has_lent_to(request.header.thread),
             keeps_set_id: None,
             doomed: Vec::new(),
         }
