@@ -246,6 +246,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A check went by a mode without its ACL](bugs/a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bugs/a-chown-gave-up-in-a-long-stall.md)
 - [A ring that another thread closed hid an append](bugs/a-closed-ring-hid-an-append.md)
+- [A COMMIT confirmed lost writes](bugs/a-commit-confirmed-lost-writes.md)
 - [A mounted copy of the disk joined the original's nodes](bugs/a-copy-of-the-disk-joined-the-original.md)
 - [An overlay's copy-up dropped `trusted.*` attributes](bugs/a-copy-up-dropped-trusted-attributes.md)
 - [A crash took back space that had been set aside](bugs/a-crash-took-back-space-set-aside.md)
@@ -323,6 +324,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A low `--unmap-rate` kept a thin disk full after everything was deleted](bugs/a-slow-round-of-unmapping-kept-a-disk-full.md)
 - [A small punch said ENOSPC on a full disk](bugs/a-small-punch-said-enospc.md)
 - [A simulated call returned after its node had been killed](bugs/a-simulated-call-outlived-its-node.md)
+- [A stale directory handle hung](bugs/a-stale-directory-handle-hung.md)
 - [A stall kept a test from ever finding the root cached](bugs/a-stall-kept-a-test-from-ever-finding-the-root-cached.md)
 - [A load driver that had stalled took the others for dead](bugs/a-stalled-load-driver-took-the-others-for-dead.md)
 - [A path in standby kept its draining key](bugs/a-standby-path-kept-its-draining-key.md)
@@ -349,6 +351,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A sticky bit that another node had cleared still refused `fsetxattr`](bugs/an-old-sticky-bit-refused-an-attribute.md)
 - [An open file was judged by its old mode, in a stall](bugs/an-open-file-was-judged-by-its-old-mode.md)
 - [An outage made a passing read error count as a lasting one](bugs/an-outage-made-a-read-error-last.md)
+- [An overlay refused a user](bugs/an-overlay-refused-a-user.md)
 - [An unfinished hole could keep its blocks for good](bugs/an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bugs/an-unreadable-ring-hid-the-others.md)
 - [In a rolling upgrade, a `chown` or an `open` waited for an older node for ever](bugs/an-upgraded-node-asked-an-older-one-for-ever.md)
@@ -370,6 +373,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A `flock` outlived its last close](bugs/flock-outlived-its-close.md)
 - [`fsck` took a snapshot for mounted](bugs/fsck-took-a-snapshot-for-mounted.md)
 - [After a blackout with a full table of registrations, nothing could mount](bugs/full-table-of-registrations-locks-everybody-out.md)
+- [Ganesha kept files open](bugs/ganesha-kept-files-open.md)
+- [Ganesha acted as root for its clients](bugs/ganesha-acted-as-root.md)
 - [A garbled read made a sound volume count as damaged](bugs/garbled-read-counts-as-damage.md)
 - [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
 - [`allmend grow` fenced nodes that had been given longer](bugs/grow-fenced-paused-nodes.md)
@@ -425,6 +430,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`rm` said `ENOSPC` while a node that had only read the files was paused](bugs/rm-said-enospc-beside-a-paused-reader.md)
 - [rmdir said ENOSPC on an empty volume](bugs/rmdir-said-enospc.md)
 - [Root of a user namespace had the wrong rights](bugs/root-of-a-container-had-the-wrong-rights.md)
+- [Samba deleted a newer file](bugs/samba-deleted-a-newer-file.md)
 - [A cut that widened during a survey cost the larger side](bugs/second-cut-costs-the-larger-side-a-node.md)
 - [A second repair threw away a journal that it merely could not read](bugs/second-repair-discards-an-unreadable-journal.md)
 - [A second SIGTERM left the bare directory](bugs/second-sigterm-left-the-bare-directory.md)

@@ -1,9 +1,11 @@
 """An NFS client and an SMB client with the same calls. Neither caches anything, so they show what the server says."""
 
 import ctypes
+import errno
 import os
 import socket
 import struct
+import time
 from ctypes import POINTER, byref, c_char_p, c_uint64, c_void_p
 
 
@@ -114,6 +116,109 @@ class Nfs(Client):
 
     def rename(self, old, new):
         self.call("rename", old, new)
+
+
+def words(*numbers):
+    return struct.pack(f">{len(numbers)}I", *numbers)
+
+
+def opaque(data):
+    return words(len(data)) + data + bytes(-len(data) % 4)
+
+
+class BareNfs(Client):
+    """Just enough of RFC 7530 for a hard mount. libnfs cannot outlive an NFS 4 server, and sends other requests around each.
+
+    An open file is only its handle: reads and writes name no state, so there is none to lose with a server.
+    """
+
+    CLOSE, COMMIT, CREATE, GETFH, LOOKUP, LOOKUPP, OPEN, OPEN_CONFIRM, PUTFH = 4, 5, 6, 10, 15, 16, 18, 20, 22
+    PUTROOTFH, READ, RENAME, SAVEFH, SETCLIENTID, SETCLIENTID_CONFIRM, WRITE = 24, 25, 29, 32, 35, 36, 38
+    STALE, DELAY = 70, 10008
+    FORGOTTEN = (10011, 10022, 10023, 10025)
+
+    def __init__(self, user=0, groups=()):
+        self.who = opaque(words(0) + opaque(b"desk") + words(user, user, len(groups), *groups))
+
+    def send(self, procedure, body, version=4):
+        """Returns the reply from its status of acceptance on. While there is no server, it tries again."""
+        request = os.urandom(4) + words(0, 2, 100003, version, procedure, 1) + self.who + words(0, 0) + body
+        while True:
+            try:
+                with socket.create_connection(("127.0.0.1", 2049)) as line, line.makefile("rb") as replies:
+                    line.sendall(words(1 << 31 | len(request)) + request)
+                    size = struct.unpack(">I", replies.read(4))[0] - (1 << 31)
+                    return struct.unpack(f"20x{size - 20}s", replies.read(size))[0]
+            except (ConnectionError, struct.error):
+                time.sleep(0.05)
+
+    def compound(self, *steps):
+        """Returns the result of the last step. The others must have none."""
+        while True:
+            reply = self.send(1, words(0, 0, len(steps)) + b"".join(steps))
+            refusal, status = struct.unpack_from(">II", reply)
+            assert not refusal
+            if not status:
+                return reply[16 + 8 * len(steps) :]
+            if status != self.DELAY:
+                raise OSError(errno.ESTALE if status == self.STALE else status, "refused")
+            time.sleep(0.05)
+
+    def at(self, handle):
+        return words(self.PUTFH) + handle
+
+    def open(self, path, writes=False):
+        names = filter(None, f"farm/{path}".encode().split(b"/"))
+        steps = [words(self.LOOKUPP) if it == b".." else words(self.LOOKUP) + opaque(it) for it in names]
+        return self.compound(words(self.PUTROOTFH), *steps, words(self.GETFH))
+
+    def split(self, path):
+        directory, _, name = path.rpartition("/")
+        return self.at(self.open(directory)), opaque(name.encode())
+
+    def create(self, path, mode=0o644):
+        """An unchecked create with the size 0, as for `open(O_CREAT | O_TRUNC)`."""
+        directory, name = self.split(path)
+        callback = words(0) + opaque(b"tcp") + opaque(b"127.0.0.1.0.0") + words(0)
+        how = opaque(b"owner") + words(1, 0, 2, 16, 2) + opaque(words(0, 0, mode)) + words(0) + name
+        while True:
+            try:
+                client = self.compound(words(self.SETCLIENTID, 0, 0) + opaque(os.urandom(16)) + callback)
+                self.compound(words(self.SETCLIENTID_CONFIRM) + client)
+                state = self.compound(directory, words(self.OPEN, 0, 2, 0) + client[:8] + how)[:16]
+                file = self.open(path)
+                state = self.compound(self.at(file), words(self.OPEN_CONFIRM) + state + words(1))
+                self.compound(self.at(file), words(self.CLOSE, 2) + state)
+            except OSError as error:
+                if error.errno not in self.FORGOTTEN:
+                    raise
+            else:
+                return file
+
+    def read(self, file, offset=0):
+        reply = self.compound(self.at(file), words(self.READ, 0, 0, 0, 0, 0, offset, 1 << 19))
+        return reply[8 : 8 + int.from_bytes(reply[4:8], "big")]
+
+    def write(self, file, offset, data, is_stable=True):
+        """Returns whether the server calls it saved."""
+        request = words(self.WRITE, 0, 0, 0, 0, 0, offset, 2 * is_stable) + opaque(data)
+        count, stability = struct.unpack_from(">II", self.compound(self.at(file), request))
+        assert count == len(data)
+        return stability == 2
+
+    def load(self, path):
+        return self.read(self.open(path))
+
+    def close(self, file):
+        self.compound(self.at(file), words(self.COMMIT, 0, 0, 0))
+
+    def mkdir(self, path):
+        directory, name = self.split(path)
+        self.compound(directory, words(self.CREATE, 2) + name + words(2, 0, 2) + opaque(words(0o755)))
+
+    def rename(self, old, new):
+        (source, old), (target, new) = self.split(old), self.split(new)
+        self.compound(source, words(self.SAVEFH), target, words(self.RENAME) + old + new)
 
 
 class Smb(Client):

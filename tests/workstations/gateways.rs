@@ -12,8 +12,10 @@ use crate::rejoining::rig::{Fault, NO_COMMITS, Rig};
 
 struct Gateway {
     server: Process,
-    /// How `scenarios.py` reaches it, in each version of its protocol.
-    addresses: Vec<String>,
+    /// How `scenarios.py` reaches it.
+    address: String,
+    /// The same for a client that outlives it.
+    lasting_address: String,
 }
 
 fn rig() -> Rig {
@@ -44,24 +46,17 @@ fn serve(rig: &Rig, prepare: &str, server: &str) -> Process {
 }
 
 impl Gateway {
-    /// With NFS 3 too, in which a client has no state to lose with its server.
     fn ganesha(rig: &Rig, node: usize) -> Self {
-        Self::ganesha_with(rig, node, &[("Protocols = 4", "Protocols = 3, 4")])
-    }
-
-    fn ganesha_with(rig: &Rig, node: usize, more: &[(&str, &str)]) -> Self {
         let (path, mount) = (rig.dir().join("ganesha.conf"), rig.node(node).root().display().to_string());
         let changes = [("/mnt/farm", &*mount), ("192.0.2.0/24", "127.0.0.1")];
-        configure(&path, include_str!("../../packaging/gateway/ganesha.conf"), &[&changes, more].concat());
+        configure(&path, include_str!("../../packaging/gateway/ganesha.conf"), &changes);
         let prepare = "mkdir -p /var/lib/nfs/ganesha /run/ganesha /run/rpcbind; rpcbind";
         let starter = rig.dir().join("start-ganesha");
         configure(&starter, include_str!("../../packaging/gateway/start-ganesha"), &[]);
         let server =
             serve(rig, prepare, &format!("sh {} -F -L STDOUT -f {}", starter.display(), path.display()));
         server.wait_for_log("NFS SERVER INITIALIZED");
-        let addresses =
-            vec![format!("nfs://127.0.0.1{mount}?version=3"), "nfs://127.0.0.1/farm?version=4".into()];
-        Self { server, addresses }
+        Self { server, address: "nfs://127.0.0.1/farm?version=4".into(), lasting_address: "nfs".into() }
     }
 
     fn samba(rig: &Rig, node: usize) -> Self {
@@ -76,7 +71,8 @@ impl Gateway {
             format!("setsid smbd --foreground --no-process-group --debug-stdout -d 2 -s {}", path.display());
         let server = serve(rig, &format!("mkdir -p {state} /var/log/samba /run/samba"), &smbd);
         server.wait_for_log("waiting for connections");
-        Self { server, addresses: vec![path.display().to_string()] }
+        let address = path.display().to_string();
+        Self { server, lasting_address: address.clone(), address }
     }
 
     fn finish(self, rig: &Rig) {
@@ -102,12 +98,9 @@ fn expect_success(client: Process) {
 }
 
 fn share_the_volume(rig: &Rig, gateway: &Gateway) {
-    for address in &gateway.addresses {
-        for scenario in ["sees_changes", "works_on_a_scene", "lists_while_jobs_publish"] {
-            expect_success(start(rig, scenario, address));
-        }
+    for scenario in ["sees_changes", "works_on_a_scene", "lists_while_jobs_publish", "meets_locks"] {
+        expect_success(start(rig, scenario, &gateway.address));
     }
-    expect_success(start(rig, "meets_locks", gateway.addresses.last().unwrap()));
 }
 
 #[test]
@@ -136,7 +129,7 @@ fn smb_clients_and_other_nodes_see_each_others_changes_and_locks_at_once() {
 fn save_through_faults(serve: fn(&Rig, usize) -> Gateway) {
     let rig = rig();
     let gateway = serve(&rig, 0);
-    let client = start(&rig, "saves_until_told", &gateway.addresses[0]);
+    let client = start(&rig, "saves_until_told", &gateway.lasting_address);
     let await_saves = || {
         let saves = || client.log().matches("saved").count();
         let enough = saves() + 10;
@@ -169,7 +162,7 @@ fn what_an_smb_client_has_saved_outlives_the_gateways_node() {
 fn only_the_smb_client_whose_write_was_lost_is_cut_off() {
     let rig = rig();
     let gateway = Gateway::samba(&rig, 0);
-    let client = start(&rig, "loses_a_write", &gateway.addresses[0]);
+    let client = start(&rig, "loses_a_write", &gateway.address);
     client.wait_for_log("at open");
     rig.set_failpoints(NO_COMMITS);
     tell(&rig, "open");
@@ -184,7 +177,7 @@ fn only_the_smb_client_whose_write_was_lost_is_cut_off() {
 fn an_nfs_handle_outlives_its_server_and_its_mount_and_is_good_on_another_gateway() {
     let rig = rig();
     let mut gateway = Gateway::ganesha(&rig, 0);
-    let client = start(&rig, "keeps_a_handle", &gateway.addresses[0]);
+    let client = start(&rig, "keeps_a_handle", &gateway.lasting_address);
     // This keeps the first mount's device number from being used again.
     let first_mount = File::open(rig.path(0, "")).unwrap();
     let first_device = first_mount.metadata().unwrap().dev();
@@ -210,7 +203,7 @@ fn an_nfs_handle_outlives_its_server_and_its_mount_and_is_good_on_another_gatewa
 fn guard(rig: &Rig, gateway: &Gateway, name: &str) -> String {
     let mut command = Command::new("/usr/bin/python3");
     command.arg("-uB").arg(rig.dir().join("guards.py")).arg(name).arg(rig.dir()).arg(rig.url());
-    command.args(&gateway.addresses).env("ALLMEND", env!("CARGO_BIN_EXE_allmend"));
+    command.arg(&gateway.address).env("ALLMEND", env!("CARGO_BIN_EXE_allmend"));
     rig.run_command(command).expect_success()
 }
 
@@ -222,7 +215,7 @@ fn expect_guarded(serve: fn(&Rig, usize) -> Gateway, name: &str) {
 
 #[test]
 fn an_nfs_client_empties_only_a_file_that_he_may_write() {
-    expect_guarded(|rig, node| Gateway::ganesha_with(rig, node, &[]), "empties");
+    expect_guarded(Gateway::ganesha, "empties");
 }
 
 #[test]
@@ -258,4 +251,31 @@ fn two_nfs_servers_that_start_together_have_different_epochs() {
         rig.shell("cd ..; ln -s /bin/echo ganesha.nfsd; for _ in 1 2; do PATH=$PWD:$PATH sh start -F; done");
     let (first, second) = said.trim().split_once('\n').unwrap();
     assert!(first.starts_with("-F -E ") && first != second, "{said}");
+}
+
+/// So no other gateway's COMMIT has anything to confirm, however the two were started.
+#[test]
+fn an_nfs_write_that_was_never_committed_outlives_its_gateway() {
+    let rig = rig();
+    let gateway = Gateway::ganesha(&rig, 0);
+    guard(&rig, &gateway, "saves_each_write");
+    rig.node(0).kill();
+    assert_eq!(rig.shell("cat 1/scene"), "a week of work");
+}
+
+#[test]
+fn a_ganesha_that_reads_no_acls_is_not_started() {
+    let rig = rig();
+    configure(&rig.dir().join("start"), include_str!("../../packaging/gateway/start-ganesha"), &[]);
+    let said = rig.shell(
+        r#"cd ..; ln -s /bin/echo ganesha.nfsd; PATH=$PWD:$PATH unshare -m sh -c '
+        for it in /usr/lib*/ganesha/libfsalvfs.so /usr/lib/*/ganesha/libfsalvfs.so; do
+            ! test -e $it || mount --bind /dev/null $it
+        done
+        sh start -F 2>&1; echo status $?'"#,
+    );
+    assert!(
+        said.contains("ignores POSIX ACLs") && said.contains("status 78") && !said.contains("-E"),
+        "{said}"
+    );
 }

@@ -1,6 +1,6 @@
 """What an artist's workstation does through a gateway, checked against another node's mount.
 
-Usage: scenarios.py SCENARIO (NFS_URL | SMB_CONF) OTHER_MOUNT
+Usage: scenarios.py SCENARIO (NFS_URL | nfs | SMB_CONF) OTHER_MOUNT
 """
 
 import fcntl
@@ -13,11 +13,11 @@ import sys
 import time
 from pathlib import Path
 
-from clients import Nfs, NfsLock, Smb, SmbLock
+from clients import BareNfs, Nfs, NfsLock, Smb, SmbLock
 
 scenario, server, other_mount = sys.argv[1:]
-is_nfs = server.startswith("nfs://")
-client = Nfs(server) if is_nfs else Smb(server)
+is_nfs = server.startswith("nfs")
+client = BareNfs() if server == "nfs" else Nfs(server) if is_nfs else Smb(server)
 # One directory: as the client names it, and on the other node.
 top = f"shot{os.getpid()}"
 shot = Path(other_mount) / top
@@ -150,9 +150,8 @@ def saves_until_told():
             client.mkdir(f"{top}/{number}")
             saved[f"{number}"] = None
             if is_nfs:
-                # libnfs would not repeat an unstable write after a restart, as a kernel's client does.
-                client.close(client.create(f"{top}/{number}/part"))
-                client.write(client.open(f"{top}/{number}/part", writes=True, flags=os.O_SYNC), 0, scene)
+                # A stable write needs no COMMIT.
+                client.write(client.create(f"{top}/{number}/part"), 0, scene)
             else:
                 client.save(f"{top}/{number}/part", scene)
             client.rename(f"{top}/{number}/part", f"{top}/{number}/scene")
