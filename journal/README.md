@@ -228,6 +228,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 - [A node that had just stopped read around its own write](bugs/a-stopped-node-read-around-its-own-write.md)
 - [A punch stored a garbled read, and gave it a checksum](bugs/a-punch-stored-a-garbled-read.md)
+- [A scrub hung on bad sectors, and named only three](bugs/a-scrub-hung-on-bad-sectors.md)
+- [A scrub said "no damage was found" of what it had never looked at](bugs/a-scrub-called-damage-sound.md)
 - [A 32-bit program's call was taken for another, and its read or append was lost](bugs/a-32-bit-call-was-taken-for-another.md)
 - [A barred job's read said `EPERM` for `EIO`](bugs/a-barred-jobs-read-said-eperm.md)
 - [A hand-over stood for ten seconds, and was refused](bugs/a-hand-over-stood-for-ten-seconds.md)

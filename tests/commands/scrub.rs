@@ -7,7 +7,7 @@ use std::path::Path;
 use allmend_format::BlockAddr;
 use serde_json::Value;
 
-use crate::common::{Farm, contents, first_block_of};
+use crate::common::{Farm, Setup, contents, first_block_of};
 
 /// The exit code and the output of a scrub of `path`.
 fn scrub(farm: &Farm, path: &Path, flags: &[&str]) -> (i32, String) {
@@ -109,4 +109,22 @@ fn a_wrong_directory_or_user_is_told_what_is_wrong() {
     );
     assert!(farm.shell(&asking).contains("not permitted"));
     farm.finish();
+}
+
+#[test]
+fn the_scrub_of_a_snapshot_leaves_no_place_for_that_of_its_original() {
+    let (farm, snapshot) = (with_frames(100), Farm::unformatted(Setup::default()));
+    farm.unmount_all();
+    snapshot.disk().terminate();
+    farm.disk().terminate();
+    let (from, to) = (farm.dir().join("disk"), snapshot.dir());
+    farm.shell(&format!("rm -r {1}/disk && cp -a {0} {1}", from.display(), to.display()));
+    for farm in [&farm, &snapshot] {
+        farm.start_disk();
+        farm.mount(0);
+    }
+    assert_eq!(scrub(&farm, &snapshot.path(0, ""), &["--rate", "64K", "--for", "1s"]).0, 32);
+    let (code, output) = scrub(&farm, &farm.path(0, ""), &[]);
+    assert!(code == 0 && !output.contains("going on"), "{output}");
+    assert!(scrub(&farm, &snapshot.path(0, ""), &[]).1.contains("going on"));
 }

@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use allmend_scrub::{Damage, OUTCOME_BYTES_MAX, Outcome, Step, Walk};
+use allmend_scrub::{Damage, OUTCOME_BYTES_MAX, Outcome, Skipped, Step, Walk};
 use anyhow::{Context, Result, anyhow, bail};
 use indicatif::{ProgressBar, ProgressStyle};
 use rustix::io::Errno;
@@ -27,7 +27,7 @@ const TELL_EVERY: Duration = Duration::from_secs(60);
 /// It reads all metadata and data from the disk, past every cache, and changes nothing. Jobs go on meanwhile.
 /// If it is stopped, the next run goes on from there. Run it on one node only, as root.
 ///
-/// Exit codes: 0 sound, 4 damaged, 8 could not check, 32 stopped before the end with nothing found.
+/// Exit codes: 0 sound, 4 damaged, 8 could not check all of it, 32 stopped before the end with nothing found.
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  allmend scrub /mnt/farm --rate 100M --for 6h")]
 pub struct Args {
@@ -66,7 +66,7 @@ async fn scrub(args: &Args) -> Result<u8> {
     let place = Place::claim(args, start.subject.as_deref().unwrap_or_default())?;
     walk.advance(start);
     if let Some(saved) = place.load().filter(|_| !args.restart) {
-        walk = saved;
+        walk.resume(saved);
         complain(format_args!("going on after {} files; --restart would begin anew", walk.tally.files));
     }
 
@@ -76,7 +76,7 @@ async fn scrub(args: &Args) -> Result<u8> {
     let (mut due, mut saved_at, mut told_at, mut shown) = (began, began, began, 0);
     let ending = loop {
         for damage in walk.damage[shown..].iter().filter(|_| !args.json) {
-            bar.suspend(|| print(describe(&args.dir, damage)))?;
+            bar.suspend(|| print(describe(&args.dir, &damage.path, &damage.detail)))?;
         }
         shown = walk.damage.len();
         let Some(step) = walk.next_step() else { break Ok(()) };
@@ -120,18 +120,31 @@ async fn scrub(args: &Args) -> Result<u8> {
 
 fn report(args: &Args, walk: &Walk) -> Result<u8> {
     let (is_finished, found) = (walk.next_step().is_none(), walk.damage.len());
+    let is_whole = walk.skipped.is_empty();
     if args.json {
-        let damage = walk.damage.iter().map(|it| Damage { path: full_path(&args.dir, it), ..it.clone() });
+        let skipped =
+            walk.skipped.iter().map(|it| Skipped { path: full_path(&args.dir, &it.path), ..it.clone() });
+        let damage =
+            walk.damage.iter().map(|it| Damage { path: full_path(&args.dir, &it.path), ..it.clone() });
         let report = serde_json::json!({
             "finished": is_finished,
-            "sound": is_finished && found == 0,
+            "sound": is_finished && is_whole && found == 0,
             "files": walk.tally.files,
             "bytes": walk.tally.bytes,
             "damage": Vec::from_iter(damage),
+            "skipped": Vec::from_iter(skipped),
+            "unverified_bytes": walk.tally.unverified_bytes,
         });
         print(format_args!("{report:#}"))?;
     } else {
+        walk.skipped.iter().try_for_each(|it| print(describe(&args.dir, &it.path, &it.detail)))?;
         print(format_args!("checked {}", progress(walk)))?;
+        if let bytes @ 1.. = walk.tally.unverified_bytes {
+            print(format_args!("{} of data had no checksums, and was taken on trust", size::show(bytes)))?;
+        }
+        if !is_whole {
+            print(format_args!("left undone: {}; scrub what is named above again", walk.skipped.len()))?;
+        }
         if !is_finished {
             print("stopped before the end; the next run will go on from here")?;
         }
@@ -140,12 +153,13 @@ fn report(args: &Args, walk: &Walk) -> Result<u8> {
                 "problems found: {found}; replace the files named above, and for damaged metadata unmount \
                  everywhere and run `allmend fsck --repair`"
             ))?;
-        } else if is_finished {
+        } else if is_finished && is_whole {
             print("no damage was found")?;
         }
     }
     Ok(match (found, is_finished) {
-        (0, true) => CLEAN,
+        (0, true) if is_whole => CLEAN,
+        (0, true) => FAILED,
         (0, false) => CANCELLED,
         _ => DAMAGED,
     })
@@ -157,16 +171,16 @@ fn progress(walk: &Walk) -> String {
     format!("{}{of} files, and read {}", walk.tally.files, size::show(walk.tally.bytes))
 }
 
-fn full_path(dir: &Path, damage: &Damage) -> Option<String> {
-    let below = damage.path.as_ref()?.trim_start_matches('/');
+fn full_path(dir: &Path, below: &Option<String>) -> Option<String> {
+    let below = below.as_ref()?.trim_start_matches('/');
     Some(if below.is_empty() { dir.to_owned() } else { dir.join(below) }.display().to_string())
 }
 
-fn describe(dir: &Path, damage: &Damage) -> String {
-    match full_path(dir, damage) {
+fn describe(dir: &Path, below: &Option<String>, detail: &str) -> String {
+    match full_path(dir, below) {
         // A name may hold anything, and this goes to terminals.
-        Some(path) => format!("{}: {}", path.replace(char::is_control, "?"), damage.detail),
-        None => damage.detail.clone(),
+        Some(path) => format!("{}: {detail}", path.replace(char::is_control, "?")),
+        None => detail.to_owned(),
     }
 }
 

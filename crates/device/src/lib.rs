@@ -84,6 +84,9 @@ pub trait Device: Fencing + Trials {
     #[must_use]
     fn urgent(&self) -> Disk;
 
+    /// What tells this disk from a copy of it: the LUN's name and number, and the portals that lead there.
+    fn identity(&self) -> String;
+
     /// The disk's size.
     fn capacity_bytes(&self) -> u64;
 

@@ -74,7 +74,7 @@ pub use advisory::{Bequest, Claim, LOCKS_PER_USER_MAX, Locker, TRUST_TIME};
 pub use allmend_format::inode::{FileFlags, FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;
-pub use data::{CachedReader, Growth, Handle, Presence, joined};
+pub use data::{CachedReader, Filled, Growth, Handle, Presence, joined};
 pub use durability::{Commit, Unconfirmed};
 pub use error::{Error, Lack, Result, VolumeError};
 pub use export::FileHandles;

@@ -18,6 +18,17 @@ const BLOCK: u64 = BLOCK_BYTES as u64;
 const PART_BLOCKS: u64 = 16 * 1024;
 const PART_READS_IN_FLIGHT: usize = 8;
 
+/// A scrub's reads share the node's connection with its jobs.
+const SCRUB_READS_IN_FLIGHT: usize = 2;
+
+/// Who reads.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Reader {
+    Fsck,
+    /// It ends a part at the first sectors that cannot be read, since each such place takes seconds.
+    Scrub,
+}
+
 /// What the reading of a part of a file's data has shown.
 #[derive(Default)]
 pub struct Data {
@@ -29,13 +40,15 @@ pub struct Data {
     pub next: Option<u64>,
     /// How many blocks were read.
     pub blocks_read: u64,
+    /// How many of those have no checksum.
+    pub blocks_unsummed: u64,
 }
 
 /// What is wrong with all the data of a file, if the check of `volume` is to read that.
 pub(crate) async fn check_all(volume: &Volume, inode: &Block) -> Result<Findings> {
     let (mut findings, mut next) = (Findings::default(), volume.reads_data.then_some(0));
     while let Some(from) = next {
-        let data = Box::pin(check_part(volume, inode, from, PART_BLOCKS, PART_READS_IN_FLIGHT)).await?;
+        let data = Box::pin(check_part(volume, inode, from, PART_BLOCKS, Reader::Fsck)).await?;
         findings.absorb(data.findings);
         next = data.next;
     }
@@ -48,7 +61,7 @@ pub(crate) async fn check_part(
     inode: &Block,
     from: u64,
     blocks: u64,
-    reads_in_flight: usize,
+    reader: Reader,
 ) -> Result<Data> {
     if Layout::of(inode.inode()) != Layout::Mappings {
         return Ok(Data::default());
@@ -72,14 +85,24 @@ pub(crate) async fn check_part(
             let detail = format_args!("the checksum fails for {count} of its blocks, from byte {at} on");
             findings.note(Problem::BadData, file, detail);
         }
-        Result::<_>::Ok(findings)
+        Result::<_>::Ok((findings, stretch.unreadable.is_empty()))
     };
-    let reads = stream::iter(part.found.iter().zip(&expected.0)).map(read);
-    let mut data = Data { next: part.next, blocks_read: blocks - part.room, ..Data::default() };
-    for findings in reads.buffered(reads_in_flight).try_collect::<Vec<_>>().await? {
+    let in_flight = if reader == Reader::Scrub { SCRUB_READS_IN_FLIGHT } else { PART_READS_IN_FLIGHT };
+    let mut reads = stream::iter(part.found.iter().zip(&expected.0)).map(read).buffered(in_flight);
+    let (mut data, mut count) = (Data::default(), 0);
+    while let Some((findings, is_readable)) = reads.try_next().await? {
         data.findings.absorb(findings);
+        count += 1;
+        if !is_readable && reader == Reader::Scrub {
+            break;
+        }
     }
-    for blocks in expected.0.iter().filter(|sums| !sums.knows_all()).map(Sums::blocks) {
+    data.next = part.found.get(count).map(|piece| piece.index).or(part.next);
+    for (_, sum) in expected.0[..count].iter().flat_map(Sums::iter) {
+        data.blocks_read += 1;
+        data.blocks_unsummed += u64::from(sum.is_none());
+    }
+    for blocks in expected.0[..count].iter().filter(|sums| !sums.knows_all()).map(Sums::blocks) {
         match data.unsummed.last_mut().filter(|last| last.end == blocks.start) {
             Some(last) => last.end = blocks.end,
             None => data.unsummed.push(blocks),

@@ -29,6 +29,7 @@ mod repair;
 mod report;
 mod salvage;
 mod sieve;
+mod slot_pages;
 mod superblock;
 mod survey;
 mod trash;

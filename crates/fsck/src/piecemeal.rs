@@ -5,16 +5,14 @@
 
 use allmend_cluster::RemappedDisk;
 use allmend_format::group::BITMAP_BLOCKS;
-use allmend_format::{Block, BlockAddr, BlockKind, Extent, FileId, GroupId, Superblock};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId, GroupId, Slot, Superblock};
 
 use crate::claims::union;
 use crate::contents::{Contents, Item};
 use crate::data::{self, Data};
+use crate::quotas::Quotas;
 use crate::volume::{Volume, expect};
-use crate::{Findings, Problem, Result, Subject, bitmaps, superblock, tree};
-
-/// How many reads of one file's data are under way at once. They share the node's connection with its jobs.
-const DATA_READS_IN_FLIGHT: usize = 2;
+use crate::{Findings, Problem, Result, Subject, bitmaps, slot_pages, superblock, tree};
 
 /// Reads and judges parts of a volume.
 pub struct Checker(Volume);
@@ -52,6 +50,20 @@ impl Checker {
             findings.note(Problem::BadBlock, file, format_args!("its inode: {fault}"));
             findings
         }))
+    }
+
+    /// Whether the block of `file` cannot be read, or looks like metadata and is none. A deletion leaves neither.
+    pub async fn has_spoilt_inode(&self, file: FileId) -> Result<bool> {
+        let (addr, superblock) = (file.block(), &self.0.superblock);
+        if superblock.group_of(addr.into()).is_none() {
+            return Ok(false);
+        }
+        let is_sound = |bytes: &[u8]| {
+            !Block::resembles(bytes, superblock.volume)
+                || Block::verify(bytes, superblock.seal_key, addr).is_ok()
+        };
+        let read = self.0.read(addr.offset(), BLOCK_BYTES, is_sound).await?;
+        Ok(!read.unreadable.is_empty() || !is_sound(&read.bytes))
     }
 
     /// Checks that the disk has `inode`, and that the tree below it is sound and agrees with it.
@@ -107,7 +119,7 @@ impl Checker {
 
     /// Reads up to `blocks` of the written blocks of a file, from its block number `from` on.
     pub async fn data(&self, inode: &Block, from: u64, blocks: u64) -> Result<Data> {
-        data::check_part(&self.0, inode, from, blocks, DATA_READS_IN_FLIGHT).await
+        data::check_part(&self.0, inode, from, blocks, data::Reader::Scrub).await
     }
 
     /// Checks a group's header against its bitmaps. Also says how many blocks that read.
@@ -117,6 +129,25 @@ impl Checker {
         let mut comparison = bitmaps::Comparison::default();
         comparison.add_group(&self.0.superblock, &[], &[], &group, &mut |_| {});
         Ok((comparison.findings, 1 + group.bitmaps.len() as u64))
+    }
+
+    /// Checks that the records of the quota file with this `inode` make sense.
+    pub async fn quota_records(&self, inode: &Block) -> Result<Findings> {
+        let mut findings = Findings::default();
+        if Quotas::read(&self.0, inode).await?.is_none() {
+            findings.note(Problem::QuotaFile, inode.owner().as_file(), "its records make no sense");
+        }
+        Ok(findings)
+    }
+
+    /// For each page of counters in the quota file with this `inode`, where it lies, by slot.
+    pub async fn counter_pages(&self, inode: &Block) -> Result<Vec<Vec<BlockAddr>>> {
+        Ok(Quotas::read(&self.0, inode).await?.unwrap_or_default().pages)
+    }
+
+    /// Checks the ledger of `slot`, and its `counters`. Its tenant need not be at rest. `None` if it cannot be told yet.
+    pub async fn slot(&self, slot: Slot, counters: &[BlockAddr]) -> Result<Option<Findings>> {
+        slot_pages::check(&self.0, slot, counters).await
     }
 
     /// Checks that the superblock and its copy can be read, and agree.

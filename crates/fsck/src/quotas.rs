@@ -23,7 +23,7 @@ pub(crate) struct Quotas {
     file: Option<FileId>,
     records: BTreeMap<QuotaId, Quota>,
     /// For each page that every slot has, where those lie, by slot.
-    pages: Vec<Vec<BlockAddr>>,
+    pub pages: Vec<Vec<BlockAddr>>,
 }
 
 impl Quotas {
@@ -41,7 +41,11 @@ impl Quotas {
                 && !census.flawed.contains(&number)
                 && contested.iter().all(|lost| lost.file != number)
                 && volume.superblock.features.may_have_quota_file();
-            match if is_whole { Self::read(volume, census[number].id).await? } else { None } {
+            match if is_whole {
+                Self::read(volume, &volume.fetch_known(census[number].id).await?).await?
+            } else {
+                None
+            } {
                 Some(read) => quotas = read,
                 None => {
                     let detail = "its quota file is damaged; after a repair, every quota must be set again";
@@ -73,15 +77,15 @@ impl Quotas {
     }
 
     /// `None` if what the file holds makes no sense.
-    async fn read(volume: &Volume, file: FileId) -> Result<Option<Self>> {
+    pub async fn read(volume: &Volume, inode: &Block) -> Result<Option<Self>> {
         let superblock = &volume.superblock;
         let mut items = QuotaFileItems { superblock, blocks: Vec::new(), records: Vec::new() };
-        tree::walk(volume, &volume.fetch_known(file).await?, &mut items).await?;
+        tree::walk(volume, inode, &mut items).await?;
         let Ok(records) = items.records.into_iter().collect::<Result<Vec<_>, _>>() else { return Ok(None) };
         // A crash may have left the last page laid out for only some of the slots. No quota is counted there yet.
         let pages = items.blocks.chunks_exact(superblock.slots_max.into()).map(<[_]>::to_vec).collect();
         let records = records.into_iter().map(|quota| (quota.id, quota)).collect();
-        let quotas = Self { file: Some(file), records, pages };
+        let quotas = Self { file: Some(inode.owner().as_file()), records, pages };
         Ok(quotas.records.keys().all(|id| quotas.is_counted(*id)).then_some(quotas))
     }
 

@@ -66,6 +66,15 @@ impl Drop for Owned {
 
 #[async_trait(?Send)]
 impl Device for Initiator {
+    fn identity(&self) -> String {
+        let lun =
+            self.shared.session.0.identity.get().map(|(number, name)| format!("{name} as LUN {number}"));
+        let mut portals = Vec::from_iter(self.stats().paths.into_iter().map(|path| path.portal));
+        portals.sort();
+        portals.dedup();
+        format!("{} at {}", lun.unwrap_or_default(), portals.join(","))
+    }
+
     fn capacity_bytes(&self) -> u64 {
         self.shared.unit.capacity_bytes.get()
     }

@@ -5,6 +5,7 @@
 //!
 //! Whatever is reported was seen while its file or group was at rest, so work on other nodes raises no false alarm.
 //! What takes a view of all files at one moment is left to `fsck`: leaks, blocks with two owners, and counts of links.
+//! Whatever else a step cannot do, it reports as [`Skipped`].
 
 mod node;
 mod step;
@@ -12,4 +13,4 @@ mod walk;
 
 pub use node::take_step;
 pub use step::{ATTRIBUTE_PREFIX, OUTCOME_BYTES_MAX, Outcome, Step};
-pub use walk::{Damage, Tally, Walk};
+pub use walk::{Damage, Skipped, Tally, Walk};

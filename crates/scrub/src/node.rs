@@ -4,15 +4,16 @@
 //! waits for a scrub's reads. If that finds anything, the file may merely have changed. So it is read again while it is
 //! held still, and only what is found then counts.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{failpoint, sleep, timeout};
-use allmend_format::{BLOCK_BYTES, Block, Extent, FileId, GroupId, Owner};
+use allmend_format::{BLOCK_BYTES, Block, BlockAddr, Extent, FileId, GroupId, Owner, Slot, checksum};
 use allmend_fs::{Error, FileKind, Fs, Lookup, Result, TrashPlace};
 use allmend_fsck::{Checker, Findings, Problem};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::step::{Outcome, Step, Verdict};
@@ -28,13 +29,17 @@ const FURTHER_BLOCKS: u64 = 2048;
 /// How many groups a step checks.
 const GROUPS_MAX: u32 = 8;
 
+/// How many slots a step checks.
+const SLOTS_MAX: u16 = 32;
+
 /// How many findings about one subject a step describes, so that its outcome fits into an attribute.
 const DESCRIBED_MAX: usize = 3;
 const DESCRIPTION_CHARS_MAX: usize = 120;
 
-/// A growth or a new feature rewrites the superblock and its copy within this time, unless its node stalls.
-const SUPERBLOCK_PAUSE: Duration = Duration::from_secs(1);
-const SUPERBLOCK_LOOKS: u32 = 5;
+/// What no lock holds still is looked at so often, with pauses. A growth rewrites the superblock and its copy within
+/// that time, and a recovery replays a journal, unless a node stalls.
+const LOOKS: u32 = 5;
+const PAUSE: Duration = Duration::from_secs(1);
 
 /// The count of files only scales the progress bar, so it is not worth a long wait.
 const COUNT_PATIENCE: Duration = Duration::from_secs(1);
@@ -42,12 +47,13 @@ const COUNT_PATIENCE: Duration = Duration::from_secs(1);
 /// Takes `step`, which was asked of the file `start`.
 pub async fn take_step(fs: &Fs, start: FileId, step: Step) -> Result<Outcome> {
     let superblock = fs.medium().1;
-    let scrub = Scrub { fs, checker: RefCell::default(), blocks_read: 0.into() };
+    let scrub = Scrub { fs, checker: RefCell::default(), blocks_read: 0.into(), blocks_unverified: 0.into() };
     let mut outcome = Outcome::default();
     match step {
         Step::Start => {
             outcome.own = scrub.file(start, FIRST_BLOCKS).await?.ok_or(Error::Stale)?.1;
-            outcome.subject = Some(format!("{}-{}", superblock.volume, hex::encode(Owner::from(start).0)));
+            let (disk, file) = (checksum(fs.medium().0.raw().identity().as_bytes()), Owner::from(start).0);
+            outcome.subject = Some(format!("{}-{disk:08x}-{}", superblock.volume, hex::encode(file)));
             if start == fs.root() {
                 let usage = timeout(COUNT_PATIENCE, fs.statfs()).await.ok().and_then(Result::ok);
                 outcome.volume_files = Some(usage.map_or(0, |usage| usage.files));
@@ -59,7 +65,11 @@ pub async fn take_step(fs: &Fs, start: FileId, step: Step) -> Result<Outcome> {
         Step::Data(file, from) => outcome.own = scrub.further_data(file, from).await?,
         Step::Trash(from) => (outcome.own, outcome.entries) = scrub.trash(from).await?,
         Step::Groups(from) => outcome.own = scrub.groups(from).await?,
+        Step::QuotaFile => outcome.own = scrub.nameless(scrub.quota_file().await).await?,
+        Step::TrashFile => outcome.own = scrub.nameless(scrub.trash_file().await).await?,
+        Step::Slots(from) => outcome.own = scrub.slots(from).await?,
     }
+    outcome.unverified_bytes = scrub.blocks_unverified.get() * BLOCK_BYTES as u64;
     outcome.bytes = scrub.blocks_read.get() * BLOCK_BYTES as u64;
     Ok(outcome)
 }
@@ -68,7 +78,8 @@ struct Scrub<'a> {
     fs: &'a Fs,
     /// With the number of groups that it knows of.
     checker: RefCell<Option<(u32, Rc<Checker>)>>,
-    blocks_read: std::cell::Cell<u64>,
+    blocks_read: Cell<u64>,
+    blocks_unverified: Cell<u64>,
 }
 
 /// What one reading of a file has shown.
@@ -77,6 +88,7 @@ struct Reading {
     findings: Vec<Findings>,
     marked_free: Option<Extent>,
     unsummed: Vec<Range<u64>>,
+    blocks_unsummed: u64,
     next_block: Option<u64>,
 }
 
@@ -109,7 +121,8 @@ impl Scrub<'_> {
         let mut own = Verdict::default();
         match listing.await {
             Ok(_) => own.next = (listed.len() == ENTRIES_MAX).then_some(Step::Entries(directory, next)),
-            Err(Error::Stale | Error::NotFound) => {}
+            Err(Error::Stale) => own = self.vanished(directory).await?,
+            Err(Error::NotFound) => {}
             Err(error) if error.is_damage() => {
                 self.blame(&mut own, Problem::BadBlock, format!("it cannot be listed to its end: {error}"));
             }
@@ -224,15 +237,99 @@ impl Scrub<'_> {
         let inode = match self.checker().inode(file).await.map_err(failure)? {
             Ok(inode) => inode,
             Err(_) => match self.fs.file_at_rest(file).await {
-                Err(Error::Stale) => return Ok(Verdict::default()),
+                Err(Error::Stale) => return self.vanished(file).await,
+                Err(error) if error.is_damage() => return Ok(self.blamed(&error)),
                 at_rest => at_rest?.inode(),
             },
         };
         let read = async |inode: &Block| self.read_data(inode, from, FURTHER_BLOCKS).await;
         match self.read_surely(inode, read).await? {
             Some((_, reading)) => self.conclude(file, &reading).await,
-            None => Ok(Verdict::default()),
+            None => self.vanished(file).await,
         }
+    }
+
+    /// The verdict on a file whose check was under way, and that the node can no longer find. As a rule it has been deleted.
+    async fn vanished(&self, file: FileId) -> Result<Verdict> {
+        let mut verdict = Verdict::default();
+        for _ in 0..LOOKS {
+            if !self.checker().has_spoilt_inode(file).await.map_err(failure)? {
+                return Ok(verdict);
+            }
+            sleep(PAUSE).await;
+        }
+        verdict.skipped.push("it was not checked to its end, since its inode can no longer be read".into());
+        Ok(verdict)
+    }
+
+    async fn quota_file(&self) -> Result<Option<FileId>> {
+        let root = self.fs.file_at_rest(self.fs.root()).await?.inode();
+        Ok(root.inode().quota_file())
+    }
+
+    async fn trash_file(&self) -> Result<Option<FileId>> {
+        let root = self.fs.file_at_rest(self.fs.root()).await?.inode();
+        Ok(root.inode().trash_file().filter(|_| self.fs.medium().1.features.may_have_trash()))
+    }
+
+    /// Checks a file that the root's inode refers to. It is never deleted, and has no data but metadata.
+    async fn nameless(&self, file: Result<Option<FileId>>) -> Result<Verdict> {
+        let check = async {
+            let Some(file) = file? else { return Ok(Verdict::default()) };
+            let Some((_, mut verdict)) = self.file(file, 0).await? else {
+                let mut verdict = Verdict::default();
+                self.blame(&mut verdict, Problem::BadBlock, format!("inode {} is damaged", file.block()));
+                return Ok(verdict);
+            };
+            verdict.next = None;
+            if verdict.damage.is_empty() && self.quota_file().await? == Some(file) {
+                let read = async |inode: &Block| self.checker().quota_records(inode).await;
+                if let Some((_, findings)) = self.read_at_rest(file, read).await? {
+                    self.report(&mut verdict, &findings);
+                }
+            }
+            Result::<_>::Ok(verdict)
+        };
+        match check.await {
+            Err(error) if error.is_damage() => Ok(self.blamed(&error)),
+            verdict => verdict,
+        }
+    }
+
+    async fn slots(&self, from: Slot) -> Result<Verdict> {
+        let (mut verdict, slots) = (Verdict::default(), self.fs.medium().1.slots_max);
+        let pages = match self.counter_pages().await {
+            // The step for the quota file reports it.
+            Err(error) if error.is_damage() => Vec::new(),
+            pages => pages?,
+        };
+        let check = async |slot: u16| {
+            let counters = Vec::from_iter(pages.iter().map(|by_slot| by_slot[usize::from(slot)]));
+            for _ in 0..LOOKS {
+                if let Some(findings) = self.checker().slot(Slot(slot), &counters).await? {
+                    return Ok((slot, Some(findings)));
+                }
+                sleep(PAUSE).await;
+            }
+            Ok((slot, None))
+        };
+        let end = from.0.saturating_add(SLOTS_MAX).min(slots);
+        for (slot, findings) in try_join_all((from.0..end).map(check)).await.map_err(failure)? {
+            match findings {
+                Some(findings) => self.report(&mut verdict, &findings),
+                None => verdict
+                    .skipped
+                    .push(format!("slot {slot} has a bad page, which its journal may yet replace")),
+            }
+        }
+        verdict.next = (end < slots).then_some(Step::Slots(Slot(end)));
+        Ok(verdict)
+    }
+
+    async fn counter_pages(&self) -> Result<Vec<Vec<BlockAddr>>> {
+        let Some(file) = self.quota_file().await? else { return Ok(Vec::new()) };
+        let read = async |inode: &Block| self.checker().counter_pages(inode).await;
+        Ok(self.read_at_rest(file, read).await?.map(|(_, pages)| pages).unwrap_or_default())
     }
 
     async fn read_data(&self, inode: &Block, from: u64, blocks: u64) -> allmend_fsck::Result<Reading> {
@@ -242,6 +339,7 @@ impl Scrub<'_> {
             findings: vec![data.findings],
             marked_free: None,
             unsummed: data.unsummed,
+            blocks_unsummed: data.blocks_unsummed,
             next_block: data.next,
         })
     }
@@ -259,13 +357,25 @@ impl Scrub<'_> {
             Ok(_) | Err(allmend_fsck::Error::Unsteady(_)) => {}
             Err(error) => return Err(failure(error)),
         }
+        let again = async |inode: &Block| {
+            allmend_env::reached("a scrub read a file again");
+            failpoint("scrub.before_locked_read").await;
+            read(inode).await
+        };
+        self.read_at_rest(inode.owner().as_file(), again).await
+    }
+
+    /// Has `read` read `file` while it is held still. `None` if it has been deleted.
+    async fn read_at_rest<T>(
+        &self,
+        file: FileId,
+        read: impl AsyncFn(&Block) -> allmend_fsck::Result<T>,
+    ) -> Result<Option<(Block, T)>> {
         loop {
-            let at_rest = match self.fs.file_at_rest(inode.owner().as_file()).await {
+            let at_rest = match self.fs.file_at_rest(file).await {
                 Err(Error::Stale) => return Ok(None),
                 at_rest => at_rest?,
             };
-            allmend_env::reached("a scrub read a file again");
-            failpoint("scrub.before_locked_read").await;
             let reading = read(&at_rest.inode()).await;
             match at_rest.confirm().await {
                 Err(Error::LeaseVoid) => {}
@@ -316,35 +426,74 @@ impl Scrub<'_> {
     }
 
     async fn superblock(&self) -> Result<Findings> {
-        for _ in 1..SUPERBLOCK_LOOKS {
+        for _ in 1..LOOKS {
             if self.checker().superblock().await.map_err(failure)?.is_empty() {
                 return Ok(Findings::default());
             }
-            sleep(SUPERBLOCK_PAUSE).await;
+            sleep(PAUSE).await;
         }
         self.checker().superblock().await.map_err(failure)
     }
 
     /// Reports what `reading` has found. If that is nothing, the blocks that it found without checksums get them.
     async fn conclude(&self, file: FileId, reading: &Reading) -> Result<Verdict> {
-        let mut verdict = Verdict { next: reading.next_block.map(|it| Step::Data(file, it)), damage: vec![] };
+        let mut verdict =
+            Verdict { next: reading.next_block.map(|it| Step::Data(file, it)), ..Verdict::default() };
         reading.findings.iter().for_each(|findings| self.report(&mut verdict, findings));
+        self.blocks_unverified.update(|count| count + reading.blocks_unsummed);
         for blocks in reading.unsummed.iter().filter(|_| reading.is_clean() && reading.marked_free.is_none())
         {
-            match self.fs.fill_in_sums(file, blocks.clone()).await {
-                Ok(blocks_read) => self.blocks_read.update(|count| count + blocks_read),
-                // Damage lies past what has been read, and a later step reports it.
-                Err(error) if error.is_damage() || matches!(error, Error::Stale) => break,
-                Err(error) => return Err(error),
+            if let Some(obstacle) = self.fill_in(file, blocks).await? {
+                let at = blocks.start * BLOCK_BYTES as u64;
+                verdict.skipped.push(format!("some checksums stay unknown, from byte {at} on: {obstacle}"));
+                break;
             }
         }
         Ok(verdict)
+    }
+
+    /// Gives sums to `blocks`, or says what keeps it from that.
+    async fn fill_in(&self, file: FileId, blocks: &Range<u64>) -> Result<Option<String>> {
+        let mut obstacle = None;
+        for look in 0..LOOKS {
+            // Whole seconds would be too long for each file of a full volume.
+            if look > 0 {
+                sleep(PAUSE / 20 * look).await;
+            }
+            obstacle = match self.fs.fill_in_sums(file, blocks.clone()).await {
+                Ok(filled) => {
+                    self.blocks_read.update(|count| count + filled.blocks_read);
+                    filled.obstacle.map(str::to_owned)
+                }
+                Err(Error::Stale) => self.vanished(file).await?.skipped.pop(),
+                Err(error) if error.is_damage() => return Ok(Some(error.to_string())),
+                Err(error) => return Err(error),
+            };
+            if obstacle.is_none() {
+                break;
+            }
+        }
+        Ok(obstacle)
     }
 
     fn report(&self, verdict: &mut Verdict, findings: &Findings) {
         for finding in findings.described.iter().take(DESCRIBED_MAX) {
             self.blame(verdict, finding.problem, finding.to_string());
         }
+        if let Some(next) = findings.described.get(DESCRIBED_MAX) {
+            let more = findings.total() - DESCRIBED_MAX as u64;
+            self.blame(
+                verdict,
+                next.problem,
+                format!("{}: and {more} more, which `fsck --data` lists", next.subject),
+            );
+        }
+    }
+
+    fn blamed(&self, damage: &Error) -> Verdict {
+        let mut verdict = Verdict::default();
+        self.blame(&mut verdict, Problem::BadBlock, damage.to_string());
+        verdict
     }
 
     fn blame(&self, verdict: &mut Verdict, problem: Problem, detail: String) {

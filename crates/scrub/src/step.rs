@@ -1,12 +1,12 @@
 //! What the command asks of a node, and what it is told. A step travels as the name of an extended attribute.
 
-use allmend_format::{FileId, GroupId};
+use allmend_format::{FileId, GroupId, Slot};
 use allmend_fs::TrashPlace;
 use allmend_fsck::Problem;
 use serde::{Deserialize, Serialize};
 
 /// The start of the names that stand for steps. The number changes with the types below.
-pub const ATTRIBUTE_PREFIX: &str = "system.allmend.scrub2.";
+pub const ATTRIBUTE_PREFIX: &str = "system.allmend.scrub3.";
 
 /// The most that an extended attribute can hold.
 pub const OUTCOME_BYTES_MAX: usize = 65536;
@@ -24,6 +24,12 @@ pub enum Step {
     Groups(GroupId),
     /// Check some files in the trash, from this place on.
     Trash(TrashPlace),
+    /// Check the file that records the quotas.
+    QuotaFile,
+    /// Check the file that lists the trash's bins.
+    TrashFile,
+    /// Check the ledgers and the quota counters of some slots, from this one on.
+    Slots(Slot),
 }
 
 /// What a step has found, and what is to follow.
@@ -35,7 +41,9 @@ pub struct Outcome {
     pub(crate) entries: Vec<(Vec<u8>, Verdict)>,
     /// What the disk was asked to read.
     pub(crate) bytes: u64,
-    /// If this was the start: a name for its subject that no other file shares, on any volume.
+    /// How much of that had no checksum to be held against.
+    pub(crate) unverified_bytes: u64,
+    /// If this was the start: a name for its subject that no other file shares, on any volume or copy of one.
     pub subject: Option<String>,
     /// How many files the volume has, if this was the start and that is its root.
     pub(crate) volume_files: Option<u64>,
@@ -44,6 +52,8 @@ pub struct Outcome {
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Verdict {
     pub damage: Vec<(Problem, String)>,
+    /// What could not be done, and why.
+    pub skipped: Vec<String>,
     /// How the check of this subject goes on.
     pub next: Option<Step>,
 }

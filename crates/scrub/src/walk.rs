@@ -2,7 +2,7 @@
 //!
 //! A file that keeps its name throughout is checked. One that is made or moved meanwhile may wait for the next scrub.
 
-use allmend_format::GroupId;
+use allmend_format::{GroupId, Slot};
 use allmend_fsck::Problem;
 use serde::{Deserialize, Serialize};
 
@@ -20,6 +20,8 @@ pub struct Walk {
     pub tally: Tally,
     /// What has been found.
     pub damage: Vec<Damage>,
+    /// What has been left undone.
+    pub skipped: Vec<Skipped>,
 }
 
 /// How much a scrub has checked.
@@ -29,12 +31,14 @@ pub struct Tally {
     pub files: u64,
     /// What it has read from the disk.
     pub bytes: u64,
+    /// How much of that had no checksum, and was taken on trust.
+    pub unverified_bytes: u64,
     /// About how many files there are, if it scrubs the whole volume.
     pub expected_files: Option<u64>,
 }
 
 /// One piece of damage.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Damage {
     /// The file, below the directory at which the scrub began. `None` if the damage is in no file.
     pub path: Option<String>,
@@ -44,12 +48,22 @@ pub struct Damage {
     pub detail: String,
 }
 
+/// Something that a scrub has had to leave undone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Skipped {
+    /// As for [`Damage`].
+    pub path: Option<String>,
+    /// What it is, and why.
+    pub detail: String,
+}
+
 impl Default for Walk {
     fn default() -> Self {
         Self {
             pending: vec![(Step::Start, Some(String::new()))],
             tally: Tally::default(),
             damage: Vec::new(),
+            skipped: Vec::new(),
         }
     }
 }
@@ -60,15 +74,28 @@ impl Walk {
         self.pending.last().map(|(step, _)| *step)
     }
 
+    /// Goes on from where `earlier` stopped, and keeps what this walk has found already.
+    pub fn resume(&mut self, earlier: Self) {
+        for damage in std::mem::replace(self, earlier).damage {
+            if !self.damage.contains(&damage) {
+                self.damage.push(damage);
+            }
+        }
+    }
+
     /// Enters the outcome of [`Walk::next_step`]. Returns what it counts for in the limit on the rate, in bytes.
     pub fn advance(&mut self, outcome: Outcome) -> u64 {
         let Some((_, path)) = self.pending.pop() else { return 0 };
         let files = outcome.entries.len() as u64;
         self.tally.files += files;
         self.tally.bytes += outcome.bytes;
+        self.tally.unverified_bytes += outcome.unverified_bytes;
         if let Some(files) = outcome.volume_files {
             self.tally.expected_files = Some(files);
             self.pending.push((Step::Groups(GroupId(0)), None));
+            self.pending.push((Step::Slots(Slot(0)), None));
+            self.pending.push((Step::QuotaFile, Some("/(the quota file)".to_owned())));
+            self.pending.push((Step::TrashFile, Some("/(the trash file)".to_owned())));
             self.pending.push((Step::Trash(Default::default()), Some("/(in the trash)".to_owned())));
         }
         self.enter(outcome.own, path.clone());
@@ -82,6 +109,7 @@ impl Walk {
     fn enter(&mut self, verdict: Verdict, path: Option<String>) {
         let found = |(problem, detail)| Damage { path: path.clone(), problem, detail };
         self.damage.extend(verdict.damage.into_iter().map(found));
+        self.skipped.extend(verdict.skipped.into_iter().map(|detail| Skipped { path: path.clone(), detail }));
         self.pending.extend(verdict.next.map(|step| (step, path)));
     }
 }

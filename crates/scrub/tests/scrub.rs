@@ -8,10 +8,10 @@ use allmend_env::sim::{self, Fault, Host};
 use allmend_env::sleep;
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::item::Mapping;
-use allmend_format::{BlockAddr, FileId, GroupId};
+use allmend_format::{BlockAddr, FileId, GroupId, Slot};
 use allmend_fs::{Fs, Lookup};
 use allmend_fsck::Problem;
-use allmend_scrub::{Outcome, Walk, take_step};
+use allmend_scrub::{Outcome, Step, Walk, take_step};
 use allmend_specimen::{Image, Specimen, write_file};
 
 async fn scrub(fs: &Fs, start: FileId) -> Walk {
@@ -58,7 +58,8 @@ fn first_mapping(specimen: &Specimen, file: FileId) -> Mapping {
 
 fn fail_reads(specimen: &Specimen, addr: BlockAddr) {
     let bad = BadRange { offset: addr.offset(), bytes: 512, reads: true, writes: false };
-    specimen.disk.set_faults(Faults { bad_ranges: vec![bad], ..specimen.disk.faults() });
+    let bad_ranges = [specimen.disk.faults().bad_ranges, vec![bad]].concat();
+    specimen.disk.set_faults(Faults { bad_ranges, ..specimen.disk.faults() });
 }
 
 #[test]
@@ -177,5 +178,69 @@ fn a_file_in_the_trash_is_checked_like_any_other() {
         assert_eq!(found(&scrub(&fs, fs.root()).await), [("/(in the trash)/first", Problem::BadData)]);
         flip_bit(specimen, file.block());
         assert!(found(&scrub(&fs, fs.root()).await).contains(&("/(in the trash)/first", Problem::BadBlock)));
+    });
+}
+
+#[test]
+fn the_files_and_pages_that_have_no_name_are_checked() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let fs = specimen.mount().await.unwrap();
+        let keep_all = allmend_fs::PolicyChange { keep_seconds: None, min_age_seconds: Some(0) };
+        fs.enable_trash(fs.root(), keep_all).await.unwrap();
+        fs.unlink(specimen.file("/frames"), b"first").await.unwrap();
+        sleep(Duration::from_secs(5)).await;
+        assert_eq!(found(&scrub(&fs, fs.root()).await), []);
+        let root = specimen.block(fs.root().block());
+        let (quotas, trash) = (root.inode().quota_file().unwrap(), root.inode().trash_file().unwrap());
+        let other_slot = Slot(u16::from(fs.cluster().me().slot == Slot(0)));
+        for (addr, path) in [
+            (quotas.block(), "/(the quota file)"),
+            (trash.block(), "/(the trash file)"),
+            (first_mapping(specimen, quotas).extent.start + u64::from(other_slot.0), "-"),
+            (specimen.superblock().ledger_page(other_slot, 0), "-"),
+        ] {
+            flip_bit(specimen, addr);
+            assert_eq!(found(&scrub(&fs, fs.root()).await), [(path, Problem::BadBlock)], "block {addr}");
+            flip_bit(specimen, addr);
+        }
+    });
+}
+
+#[test]
+fn a_step_waits_for_one_unreadable_place_and_all_are_named() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let fs = specimen.mount().await.unwrap();
+        let (file, _) = write_file(&fs, fs.root(), "cache", 2 << 20).await.unwrap();
+        fs.sync().await.unwrap();
+        scrub(&fs, file).await;
+        let inode = specimen.block(file.block());
+        let mappings = inode
+            .node()
+            .items(0)
+            .filter_map(|(key, it)| Mapping::decode(key, it, specimen.superblock()).ok());
+        for mapping in mappings {
+            let bad = (0..8).filter_map(|place| mapping.clip(64 * place + 63, 64 * place + 64));
+            bad.for_each(|it| fail_reads(specimen, it.extent.start));
+        }
+        let mut walk = Walk::default();
+        while let Some(step) = walk.next_step() {
+            let began = allmend_env::now();
+            walk.advance(take_step(&fs, file, step).await.unwrap());
+            assert!(began.elapsed() < Duration::from_secs(12), "{step:?} took {:?}", began.elapsed());
+        }
+        assert_eq!(walk.damage.len(), 8, "{:?}", walk.damage);
+    });
+}
+
+#[test]
+fn a_directory_that_is_spoilt_before_its_entries_are_checked_is_not_passed_over() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let (fs, dir, mut walk) =
+            (specimen.mount().await.unwrap(), specimen.file("/frames"), Walk::default());
+        walk.advance(take_step(&fs, dir, Step::Start).await.unwrap());
+        sleep(Duration::from_secs(5)).await;
+        flip_bit(specimen, dir.block());
+        walk.advance(take_step(&fs, dir, walk.next_step().unwrap()).await.unwrap());
+        assert_eq!(walk.skipped.len() + walk.damage.len(), 1);
     });
 }

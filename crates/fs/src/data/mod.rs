@@ -43,6 +43,7 @@ pub(crate) use presence::{Arrivals, Unregistered};
 pub(crate) use question::{Consulted, Question};
 pub use read::joined;
 pub use size_notice::Growth;
+pub use sums::Filled;
 
 use crate::inode::{Buffer, overlay};
 

@@ -275,6 +275,34 @@ fn a_scrub_gives_sums_to_the_files_that_are_older_than_the_feature() {
 }
 
 #[test]
+fn so_it_does_to_one_that_is_being_appended_to_and_to_one_in_the_trash() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        set_features(rig, Features::default());
+        let node = rig.mount().await;
+        let prepare = node.run(async |fs| {
+            let log = put(fs, fs.root(), "log", &noise(1, 6 * MIB)).await.unwrap();
+            put(fs, fs.root(), "scene", &noise(2, 6 * MIB)).await.unwrap();
+            fs.enable_features(&[Feature::Checksums, Feature::Quotas, Feature::Trash]).await.unwrap();
+            let keep_all = allmend_fs::PolicyChange { keep_seconds: None, min_age_seconds: Some(0) };
+            fs.enable_trash(fs.root(), keep_all).await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            fs.unlink(fs.root(), b"scene").await.unwrap();
+            sleep(Duration::from_secs(5)).await;
+            let (handle, mut walk) = (fs.open(log).await.unwrap().0, Walk::default());
+            while let Some(step) = walk.next_step() {
+                let size = fs.getattr(log).await.unwrap().size;
+                fs.write(&handle, WriteAt::Offset(size), b"line").await.unwrap();
+                walk.advance(take_step(fs, fs.root(), step).await.unwrap());
+            }
+            assert!(walk.skipped.is_empty() && walk.tally.unverified_bytes > 0, "{:?}", walk.skipped);
+        });
+        prepare.await;
+        [1, 2].into_iter().for_each(|seed| flip(rig, locate(rig, &noise(seed, 6 * MIB)[5 << 20..]) + 70));
+        assert_eq!(scrub(&node).await, ["/(in the trash)/scene", "/log"]);
+    });
+}
+
+#[test]
 fn a_database_waits_for_one_more_commit_only_at_first_and_its_sums_come_back() {
     for ending in ["idles", "hands over", "unmounts"] {
         on_volume(VOLUME_BYTES, async |rig| {

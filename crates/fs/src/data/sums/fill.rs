@@ -3,45 +3,79 @@
 use std::ops::Range;
 
 use allmend_env::{failpoint, reached};
+use allmend_format::inode::Flag;
 use allmend_format::item::Mapping;
 use allmend_format::sums::Sums;
 use allmend_format::{Feature, FileId};
+use allmend_locks::Mode;
 use futures::future::try_join_all;
 
 use crate::data::blocks::read_until_agreed;
 use crate::data::{BLOCK, blocks_of};
+use crate::inode::Exclusive;
 use crate::inode::txn::Edit;
-use crate::space::{Reservation, has_unfinished_work};
-use crate::{Fs, Result};
+use crate::space::Reservation;
+use crate::{Error, Fs, Lock, Result};
+
+/// What an attempt to fill in sums has come to.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Filled {
+    /// How many blocks were read.
+    pub blocks_read: u64,
+    /// Why some are still without.
+    pub obstacle: Option<&'static str>,
+}
+
+impl Filled {
+    fn hindered(obstacle: &'static str) -> Self {
+        Self { obstacle: Some(obstacle), ..Self::default() }
+    }
+}
 
 impl Fs {
-    /// Fills in the unknown sums among `blocks` of `file`, and of those that share their items. Returns how many blocks
-    /// that has read. It stops at a file that is being written or cut. The file is locked for one item at a time.
-    pub async fn fill_in_sums(&self, file: FileId, blocks: Range<u64>) -> Result<u64> {
-        let mut blocks_read = 0;
+    /// Fills in the unknown sums among `blocks` of `file`, and of those that share their items. The file is locked for
+    /// one item at a time.
+    pub async fn fill_in_sums(&self, file: FileId, blocks: Range<u64>) -> Result<Filled> {
+        let mut all = Filled::default();
         if self.cluster.has_feature(Feature::Checksums) && !blocks.is_empty() {
             let was_in_use = self.is_loaded(file);
             for key in Sums::keys(&blocks) {
-                let Some(count) = self.fill_in_item(file, key).await? else { break };
-                blocks_read += count;
+                let Filled { blocks_read, obstacle } = self.fill_in_item(file, key).await?;
+                all = Filled { blocks_read: all.blocks_read + blocks_read, obstacle };
+                if obstacle.is_some() {
+                    break;
+                }
             }
             if !was_in_use {
                 self.end_visit(file);
             }
         }
-        Ok(blocks_read)
+        Ok(all)
     }
 
-    async fn fill_in_item(&self, file: FileId, key: u64) -> Result<Option<u64>> {
-        let locked = self.exclusive(file).await?;
+    /// Locks `file`, which may be in the trash, with all its sums in its tree.
+    async fn lock_for_filling(&self, file: FileId) -> Result<Exclusive> {
+        let locked = match self.exclusive(file).await {
+            Err(Error::Stale) if self.superblock.features.may_have_trash() => {
+                self.load_orphan(file, self.take_lock(Lock::File(file).key(), Mode::Exclusive).await?).await?
+            }
+            locked => locked?,
+        };
+        if locked.fields().has(Flag::Deleting) {
+            return Err(Error::Stale);
+        }
         locked.expect_regular()?;
+        self.write_back(&locked).await?;
+        self.settle_sums(&locked).await;
+        Ok(locked)
+    }
+
+    async fn fill_in_item(&self, file: FileId, key: u64) -> Result<Filled> {
+        let locked = self.lock_for_filling(file).await?;
         let fields = locked.fields();
-        if !locked.is_settled()
-            || fields.links == 0
-            || has_unfinished_work(&fields)
-            || self.quotas.file.get() == Some(file)
+        if fields.has(Flag::Trimming) || fields.has(Flag::PreparedLink) || fields.unfinished_hole().is_some()
         {
-            return Ok(None);
+            return Ok(Filled::hindered("a change to it is unfinished"));
         }
         let (space, size, under) =
             (Reservation::empty(&self.pool), fields.size.get(), Sums::blocks_under(key));
@@ -50,7 +84,7 @@ impl Fs {
         let mut mappings = edit.tree.mappings(under.start..under.end.min(blocks_of(0..size).end)).await?;
         mappings.retain(|mapping| mapping.written && !stored.over(mapping.index..mapping.end()).knows_all());
         if mappings.is_empty() {
-            return Ok(Some(0));
+            return Ok(Filled::default());
         }
         let sum = async |mapping: &Mapping| {
             let mut data =
@@ -66,15 +100,19 @@ impl Fs {
         let found = try_join_all(mappings.iter().map(sum)).await?;
         self.disk.raw().flush().await?;
         if self.disk.raw().session() != session {
-            return Ok(None);
+            return Ok(Filled::hindered("the disk was restarting"));
         }
-        let mut all = Sums::unknown(under);
+        let mut all = Sums::unknown(under.clone());
         found.iter().flatten().chain([&stored]).for_each(|sums| all.learn(sums));
         edit.add_sums(&all).await?;
+        let kept = edit.tree.sums(under).await?;
         reached("a scrub filled in checksums");
         failpoint("fs.sums.before_filling").await;
         // As in `settle_sums_durably`.
         self.journal.durable(self.commit([edit]).await?).await?;
-        Ok(Some(mappings.iter().map(|mapping| 2 * mapping.extent.blocks).sum()))
+        Ok(Filled {
+            blocks_read: mappings.iter().map(|mapping| 2 * mapping.extent.blocks).sum(),
+            obstacle: (kept != all).then_some("there is no room for them"),
+        })
     }
 }

@@ -17,4 +17,5 @@ mod held;
 mod items;
 
 pub(super) use compute::first_mismatch;
+pub use fill::Filled;
 pub(super) use items::MAPPINGS_ROOM_BYTES;
