@@ -133,7 +133,7 @@ fn a_user_gets_back_only_what_he_could_have_read() {
     let script = "
         mkdir -m 777 0/show; cd 0/show; trash enable . --min-age 0 >/dev/null; mkdir -m 700 private
         touch private/plain plain secret shared; chmod 600 secret shared; setfacl -m u:7012:r shared; rm -r *
-        as 7012 trash list | awk '{print $NF}'; as 7012 trash restore . >/dev/null 2>&1; ls
+        as 7012 trash list | awk '{print $NF}'; as 7012 trash restore . >/dev/null 2>&1 || ls
     ";
     assert_eq!(sh(&farm, script).expect_success(), "PATH\n./plain\n./shared\nplain\nshared\n");
     sh(&farm, "as 7012 trash restore 0/show/secret").expect_refusal("no permission to read it");

@@ -149,6 +149,7 @@ impl<'a> Labels<'a> {
                 .into_iter()
                 .find(|quota| quota.is_here)
                 .context("it has been removed meanwhile")?;
+            expect_progress(&quota)?;
             Ok((quota.state != QuotaState::Adding).then_some(quota))
         })
     }
@@ -157,11 +158,9 @@ impl<'a> Labels<'a> {
     pub fn remove(&self, call: impl Fn() -> rustix::io::Result<()>) -> Result<()> {
         self.change(call)?;
         wait_for("handing the files back; that goes on if this command is interrupted", || {
-            Ok(self
-                .read()?
-                .iter()
-                .all(|quota| !(quota.is_here && quota.state == QuotaState::Removing))
-                .then_some(()))
+            let quota =
+                self.read()?.into_iter().find(|quota| quota.is_here && quota.state == QuotaState::Removing);
+            quota.map_or(Ok(Some(())), |quota| expect_progress(&quota).map(|()| None))
         })
     }
 
@@ -186,6 +185,15 @@ impl<'a> Labels<'a> {
             Err(Errno::BUSY) => Ok(None),
             outcome => outcome.map(Some).map_err(self.explain),
         })
+    }
+}
+
+fn expect_progress(quota: &QuotaReport) -> Result<()> {
+    match &quota.failure {
+        Some(why) => bail!(
+            "a part of the tree cannot be read ({why}); run this again once the disk is well, or after `allmend fsck --repair`"
+        ),
+        None => Ok(()),
     }
 }
 

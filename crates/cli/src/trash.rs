@@ -78,7 +78,8 @@ enum Action {
     /// Put back a removed file, or all that was removed below a directory
     ///
     /// Each name gets its latest version, and missing directories above the path come back too. Nothing is ever replaced:
-    /// where a name is taken, its old file stays in the trash. An interrupted restore goes on when it is run again.
+    /// where a name is taken, its old file stays in the trash. The command names all that it leaves there, and then fails.
+    /// An interrupted restore goes on when it is run again.
     #[command(after_help = "Examples:
   allmend trash restore shot12
   allmend trash restore scene.usd --to scene.old.usd")]

@@ -63,7 +63,7 @@ pub struct Inode {
     pub quota: Label,
     /// For the top of a quota's tree, that quota.
     pub inner_quota: Label,
-    /// In the root, the trash file. In any other directory, the time that it gets back if it is restored.
+    /// In the root, the trash file. In any other file, what the [trash](crate::trash) remembers of it.
     pub(crate) for_trash: [u8; 16],
     /// When a directory was last moved to another, or given permissions that may let more users in. The trash goes by it.
     pub opened: Time,

@@ -21,7 +21,7 @@ pub struct Protocols {
 impl Protocols {
     /// What this release speaks. A release that adds a message raises `newest`, and sends that message only
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
-    pub const SPOKEN: Self = Self { oldest: 8, newest: 11 };
+    pub const SPOKEN: Self = Self { oldest: 8, newest: 12 };
 
     /// The first version in which a node hears that a file which it has open becomes a program.
     pub const NEW_PROGRAMS: u16 = 10;
@@ -40,6 +40,9 @@ impl Protocols {
 
     /// The first in which one node polls the quotas for all.
     pub const QUOTA_BOOKS: u16 = 11;
+
+    /// The first in which a node tells another its time of day.
+    pub const CLOCKS: u16 = 12;
 
     /// The first in which a node lets an idle connection stay closed.
     pub const IDLE_LINKS: u16 = 10;

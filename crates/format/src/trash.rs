@@ -5,23 +5,23 @@
 //!
 //! An inode counts the records that refer to it, as it counts its names, and is freed only when it has neither.
 
+mod fields;
+
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
-use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
+use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use crate::inode::{FileKind, Flag, Inode, Time};
+pub use self::fields::Revival;
+use crate::inode::{FileKind, Time};
 use crate::item::{DirEntry, RECEIPTS};
 use crate::quota::{Label, QuotaId};
 use crate::{Damage, FileId};
 
 /// The keys of a file's notes. They are given out from the top, so the newest comes first. No slot has receipts there.
 pub const NOTES: RangeInclusive<u64> = *RECEIPTS.end() - u32::MAX as u64..=*RECEIPTS.end();
-
-/// Removals from a directory that are no further apart than this belong together, as those of one `rm -r` do.
-const EMPTYING_GAP_SECONDS: u64 = 60;
 
 /// What a tree's trash keeps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,7 +127,7 @@ pub fn decode_bin(value: &[u8]) -> Result<FileId, Damage> {
     bin.ok_or(Damage::Malformed("it lists an impossible bin"))
 }
 
-/// When a record was filed, in 65,536ths of a second. A record's key is its tree's number and then this, so each tree's
+/// When a record was filed, by its bin's clock and in 65,536ths of a second. A record's key is its tree's number and then this, so each tree's
 /// records lie in the order in which they expire.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp(u64);
@@ -154,6 +154,11 @@ impl Stamp {
         Self(self.0.saturating_sub(u64::from(seconds) << 16))
     }
 
+    /// The one that is so much `time` later.
+    pub fn later_by(self, time: Duration) -> Self {
+        Self(self.0.saturating_add(((time.as_nanos() << 16) / 1_000_000_000) as u64)).min(Self::MAX)
+    }
+
     /// The key of a record of `tree` with this stamp.
     pub fn key(self, tree: QuotaId) -> u64 {
         u64::from(tree.number()) << Self::BITS | self.0
@@ -170,67 +175,6 @@ impl Stamp {
     }
 }
 
-/// The time that a directory gets back when it is restored.
-#[derive(Clone, Copy, FromBytes, IntoBytes, Immutable, KnownLayout, Unaligned)]
-#[repr(C)]
-struct EarlierTime {
-    modified: Time,
-    /// One more than the nanoseconds of the last removal, by which any later change shows; or [`Self::REFILLING`].
-    mark: U32,
-}
-
-impl EarlierTime {
-    const REFILLING: u32 = u32::MAX;
-}
-
-impl Inode {
-    /// Whether the trash has it, or is about to.
-    pub fn is_kept(&self) -> bool {
-        self.records != 0 || self.has(Flag::Noted)
-    }
-
-    /// In the root's inode, the trash file, if anything has ever been put in the trash.
-    pub fn trash_file(&self) -> Option<FileId> {
-        Some(zerocopy::transmute!(self.for_trash)).filter(|file: &FileId| file.block().0 != 0)
-    }
-
-    /// Points the root's inode to the trash file.
-    pub fn set_trash_file(&mut self, file: Option<FileId>) {
-        self.for_trash = zerocopy::transmute!(file.unwrap_or(FileId::new_zeroed()));
-    }
-
-    /// Remembers when a directory was last modified before the run of removals that goes on at `time`. Not for the root.
-    pub fn before_removal_from(&mut self, time: Time) {
-        let goes_on = time.seconds().abs_diff(self.modified.seconds()) <= EMPTYING_GAP_SECONDS;
-        let modified = self.time_before_emptying().filter(|_| goes_on).unwrap_or(self.modified);
-        self.for_trash = zerocopy::transmute!(EarlierTime { modified, mark: (time.nanos() + 1).into() });
-    }
-
-    /// Ends such a run.
-    pub fn before_addition_to(&mut self) {
-        self.for_trash = [0; 16];
-    }
-
-    /// When a directory was last modified before the removals that were its last changes, if they were.
-    pub fn time_before_emptying(&self) -> Option<Time> {
-        let earlier: EarlierTime = zerocopy::transmute!(self.for_trash);
-        (earlier.mark == self.modified.nanos() + 1).then_some(earlier.modified)
-    }
-
-    /// Gives a restored directory the time that it is to keep while its entries come back.
-    pub fn refill_as_of(&mut self, modified: Time) {
-        self.modified = modified;
-        self.for_trash = zerocopy::transmute!(EarlierTime { modified, mark: EarlierTime::REFILLING.into() });
-    }
-
-    /// That time, unless anything but a restore has modified the directory since.
-    pub fn time_while_refilling(&self) -> Option<Time> {
-        let earlier: EarlierTime = zerocopy::transmute!(self.for_trash);
-        let holds = self.has(Flag::Restored) && earlier.mark == EarlierTime::REFILLING;
-        Some(earlier.modified).filter(|modified| holds && *modified == self.modified)
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -244,18 +188,5 @@ mod tests {
             trees.map(|tree| times.map(|(seconds, nanos)| Stamp::at(Time::new(seconds, nanos)).key(tree)));
         assert!(keys.as_flattened().is_sorted_by(|one, next| one < next));
         assert!(keys.as_flattened().iter().all(|key| CONTENT.contains(key)));
-    }
-
-    #[test]
-    fn a_directory_remembers_its_time_from_before_the_last_run_of_removals() {
-        let (mut dir, at) = (Inode::new_zeroed(), |seconds| Time::new(seconds, seconds as u32));
-        let mut remove = |seconds| {
-            dir.before_removal_from(at(seconds));
-            dir.modified = at(seconds);
-            dir.time_before_emptying().unwrap().seconds()
-        };
-        assert_eq!([1000, 1001, 1050, 2000, 2001].map(&mut remove), [0, 0, 0, 1050, 1050]);
-        dir.modified = at(7);
-        assert_eq!(dir.time_before_emptying(), None);
     }
 }

@@ -57,6 +57,8 @@ pub enum Error {
     OtherQuota,
     #[error("the directory has no quota")]
     NoQuota,
+    #[error("this node could not read which trees have a trash")]
+    NoPolicy,
     #[error("another quota is being added or removed")]
     QuotaBusy,
     #[error("the volume has as many quotas as it can")]
@@ -147,6 +149,7 @@ impl Error {
             | Self::BadSum { .. }
             | Self::Disk(_)
             | Self::Blocked
+            | Self::NoPolicy
             | Self::Stopped => libc::EIO,
         }
     }

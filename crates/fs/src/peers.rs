@@ -73,6 +73,9 @@ pub const QUOTAS_CHANGED: Channel = Channel(146);
 /// File all your notes for the trash. Have you?
 pub const FILE_NOTES: Channel = Channel(210);
 
+/// What is your time of day, if your clock had never been set back?
+pub const CLOCK: Channel = Channel(211);
+
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 

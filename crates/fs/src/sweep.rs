@@ -24,7 +24,7 @@ impl space::Files for Fs {
         Box::pin(self.write_back_for_round())
     }
 
-    fn give_up_trash(&self, blocks: u64) -> LocalBoxFuture<'_, Result<bool>> {
+    fn give_up_trash(&self, blocks: Option<u64>) -> LocalBoxFuture<'_, Result<bool>> {
         Box::pin(self.call_in_trash(blocks))
     }
 
@@ -60,7 +60,7 @@ impl Fs {
         {
             self.finish_hole(&mut edit, locked, bytes).await?;
         } else if fields.has(Flag::Noted) {
-            if !self.is_out_of_space() {
+            if !self.has_no_room_for_trash() {
                 self.have_filed(file);
                 return Ok(Outcome::Unfiled);
             }

@@ -48,7 +48,7 @@ impl Quotas {
             } {
                 Some(read) => quotas = read,
                 None => {
-                    let detail = "its quota file is damaged; after a repair, every quota must be set again";
+                    let detail = "its quota file is damaged; after a repair, every quota must be set again, and every trash enabled";
                     census.blame(FileNumber::ROOT, Problem::QuotaFile, detail);
                 }
             }

@@ -17,6 +17,9 @@ use super::Period;
 /// As many as the kernel follows.
 const SYMLINKS_MAX: u32 = 40;
 
+/// How often one job is begun.
+const RUNS_MAX: u32 = 100;
+
 /// A path in a volume.
 pub struct Place {
     /// The highest directory above it that is on the same mount.
@@ -44,22 +47,39 @@ impl Place {
         Ok(Self { mount: mount.to_owned(), names })
     }
 
-    /// Runs a job to its end, and tells `hear` of each of its events.
-    pub fn run(&self, action: TrashAction, period: Period, mut hear: impl FnMut(TrashEvent)) -> Result<()> {
+    /// Runs a job to its end, and tells `hear` of each of its events. If the node forgets the job, as an upgraded one does,
+    /// it is begun again, and `hear` is told `None`.
+    pub fn run(
+        &self,
+        action: TrashAction,
+        period: Period,
+        mut hear: impl FnMut(Option<TrashEvent>),
+    ) -> Result<()> {
         let query =
             TrashQuery { path: self.names.clone(), since: period.since, before: period.before, action };
+        let (query, mut runs) = (serde_json::to_vec(&query)?, 1);
+        loop {
+            match self.run_once(&query, |event| hear(Some(event))) {
+                Ok(TrashEvent::End) => return Ok(()),
+                Ok(_) => bail!("it has no trash; root can give it one with `allmend trash enable DIR`"),
+                Err(Errno::NODATA) if runs < RUNS_MAX => hear(None),
+                Err(errno) => return Err(explain(errno)),
+            }
+            runs += 1;
+        }
+    }
+
+    /// Returns the event that has ended the job.
+    fn run_once(&self, query: &[u8], mut hear: impl FnMut(TrashEvent)) -> rustix::io::Result<TrashEvent> {
         let job = format!("{TRASH_ATTRIBUTE}.{}", allmend_env::random());
-        setxattr(&self.mount, &job, &serde_json::to_vec(&query)?, XattrFlags::empty()).map_err(explain)?;
+        setxattr(&self.mount, &job, query, XattrFlags::empty())?;
         let (mut stream, mut piece) = (Vec::new(), vec![0; 64 << 10]);
         loop {
-            let length = getxattr(&self.mount, &job, &mut piece[..]).map_err(explain)?;
+            let length = getxattr(&self.mount, &job, &mut piece[..])?;
             stream.extend_from_slice(&piece[..length]);
             for event in TrashEvent::decode(&mut stream) {
                 match event {
-                    TrashEvent::End => return Ok(()),
-                    TrashEvent::NoTrash => {
-                        bail!("it has no trash; root can give it one with `allmend trash enable DIR`")
-                    }
+                    TrashEvent::End | TrashEvent::NoTrash => return Ok(event),
                     event => hear(event),
                 }
             }

@@ -14,17 +14,17 @@ use crate::size;
 use crate::status::table;
 
 pub fn run(typed: &Path, period: Period, as_json: bool) -> Result<()> {
-    let (place, mut items) = (Place::of(typed)?, Vec::new());
-    place.run(TrashAction::List, period, |event| {
-        if let TrashEvent::Listed(item) = event {
-            items.push(item);
-        }
+    let (place, mut items, mut is_whole) = (Place::of(typed)?, Vec::new(), true);
+    place.run(TrashAction::List, period, |event| match event {
+        Some(TrashEvent::Listed(item)) => items.push(item),
+        Some(_) => is_whole = false,
+        None => (items, is_whole) = (Vec::new(), true),
     })?;
     super::policy::warn_if_full(&place);
     let may_exist =
         !items.is_empty() || period.since.or(period.before).is_some() || typed.symlink_metadata().is_ok();
     ensure!(
-        may_exist,
+        may_exist || !is_whole,
         "it does not exist, and the trash has nothing there that you could read; list a directory above it"
     );
     items.sort_by_cached_key(|item| (below(Path::new(""), &item.path), item.removed));
@@ -52,13 +52,15 @@ pub fn run(typed: &Path, period: Period, as_json: bool) -> Result<()> {
             printable(&below(typed, &item.path)) + if is_directory { "/" } else { "" },
         ]
     };
-    Ok(match as_json {
+    match as_json {
         true => print(format_args!("{:#}", json!(Vec::from_iter(items.iter().map(object))))),
         false if items.is_empty() => print("The trash has nothing here that you could read."),
         false => {
             print(table(["REMOVED", "BY", "OWNER", "SIZE", "PATH"], items.iter().map(row))[1..].join("\n"))
         }
-    }?)
+    }?;
+    ensure!(is_whole, "a part of it cannot be read, so there may be more; the node's log says why");
+    Ok(())
 }
 
 fn kind(kind: FileKind) -> &'static str {

@@ -1,4 +1,4 @@
-//! `allmend trash restore`. It fails for a path of which nothing has come back.
+//! `allmend trash restore`. It names all that it leaves in the trash, and fails if anything is missing for that.
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
@@ -13,9 +13,6 @@ use indicatif::{ProgressBar, ProgressStyle};
 use super::Period;
 use super::job::{Place, below, printable};
 use crate::process::{complain, print};
-
-/// How many paths are named for each obstacle.
-const NAMED_MAX: usize = 10;
 
 pub fn run(paths: &[PathBuf], to: Option<&Path>, period: Period) -> Result<ExitCode> {
     ensure!(
@@ -39,11 +36,8 @@ fn restore(typed: &Path, to: Option<&Path>, period: Period) -> Result<()> {
     let action = match to {
         None => TrashAction::Restore,
         Some(to) => {
-            ensure!(
-                to.symlink_metadata().is_err(),
-                "{} exists; give --to a path that does not, or a directory with a slash at its end",
-                printable(to)
-            );
+            // The node knows whether a directory is the one that an earlier run has put there.
+            ensure!(to.symlink_metadata().ok().is_none_or(|it| it.is_dir()), is_taken(to));
             let other = Place::of(to).with_context(|| printable(to))?;
             ensure!(other.mount == place.mount, "give --to a path on the same mount, and copy it from there");
             TrashAction::RestoreTo(other.names)
@@ -52,35 +46,47 @@ fn restore(typed: &Path, to: Option<&Path>, period: Period) -> Result<()> {
     let bar =
         ProgressBar::no_length().with_style(ProgressStyle::with_template("restored {human_pos} {elapsed}")?);
     let (mut files, mut dirs, mut left) = (0, 0, BTreeMap::<_, Vec<_>>::new());
+    let exists = || to.unwrap_or(typed).symlink_metadata().is_ok();
+    let (existed, mut began_again) = (exists(), false);
     let ended = place.run(action, period, |event| match event {
-        TrashEvent::Restored(_, kind) => {
+        Some(TrashEvent::Restored(_, kind)) => {
             *(if kind == FileKind::Directory { &mut dirs } else { &mut files }) += 1;
             bar.inc(1);
         }
-        TrashEvent::Left(path, obstacle) => left.entry(obstacle).or_default().push(path),
+        Some(TrashEvent::Left(path, obstacle)) => left.entry(obstacle).or_default().push(path),
+        None => (left, began_again) = (BTreeMap::new(), true),
         _ => {}
     });
     bar.finish_and_clear();
+    // What the first run did last may not have been told.
+    let may_be_back = began_again && exists();
+    if may_be_back && !existed {
+        left.retain(|obstacle, paths| *obstacle != Obstacle::Exists || paths.iter().any(|it| !it.is_empty()));
+    }
     if files + dirs > 0 {
         let [files, dirs] = [counted(files, "file", "files"), counted(dirs, "directory", "directories")];
         print(format_args!("restored {}: {files} and {dirs}", printable(to.unwrap_or(typed))))?;
     }
     for (obstacle, paths) in &left {
-        if paths[0].is_empty() && files + dirs == 0 {
-            bail!(advice(*obstacle));
+        if left.len() == 1 && paths.iter().all(Vec::is_empty) && files + dirs == 0 {
+            bail!(
+                to.filter(|_| *obstacle == Obstacle::Exists).map_or(advice(*obstacle).to_owned(), is_taken)
+            );
         }
         complain(format_args!(
             "allmend: {} in the trash. For each, {}",
             counted(paths.len(), "name stays", "names stay"),
             advice(*obstacle)
         ));
-        for path in paths.iter().take(NAMED_MAX).filter(|_| *obstacle != Obstacle::Unreadable) {
+        for path in paths {
             complain(format_args!("  {}", printable(&below(typed, path))));
         }
     }
     ended?;
+    let is_whole = left.keys().all(|obstacle| *obstacle == Obstacle::Replaced);
     match (files + dirs, left.is_empty()) {
-        (1.., _) => Ok(()),
+        (count, _) if is_whole && (count > 0 || may_be_back) => Ok(()),
+        (1.., _) => bail!("not all of it could be put back"),
         (0, false) => bail!("nothing could be put back"),
         (0, true) => {
             super::policy::warn_if_full(&place);
@@ -90,6 +96,13 @@ fn restore(typed: &Path, to: Option<&Path>, period: Period) -> Result<()> {
             )
         }
     }
+}
+
+fn is_taken(to: &Path) -> String {
+    format!(
+        "{} exists; give --to a path that does not, or a directory with a slash at its end",
+        printable(to)
+    )
 }
 
 fn means_a_directory(path: &Path) -> bool {
@@ -108,7 +121,7 @@ fn new_path(place: &Place, to: &Path, period: Period) -> Result<PathBuf> {
     // The latest version is listed first.
     let mut kind = None;
     place.run(TrashAction::List, period, |event| match event {
-        TrashEvent::Listed(item) if item.path.is_empty() => kind = kind.or(Some(item.kind)),
+        Some(TrashEvent::Listed(item)) if item.path.is_empty() => kind = kind.or(Some(item.kind)),
         _ => {}
     })?;
     ensure!(
@@ -137,8 +150,15 @@ fn advice(obstacle: Obstacle) -> &'static str {
             "it has another name in a tree with another quota; restore it there with --to"
         }
         Obstacle::Usurped => {
-            "another user's directory has taken the place of a private one; move that away, or give another path with --to"
+            "a directory that lets more users in has taken the place of a private one; move that away, or give another path with --to"
         }
+        Obstacle::LivesOn => {
+            "it is another user's, and has changed since or has another name; ask its owner or root"
+        }
+        Obstacle::Protected => "its file is immutable or append-only under another name; see `lsattr`",
+        Obstacle::Withheld => "the directory had more than you may see; ask its owner or root",
+        Obstacle::Damaged => "a part of it, or of the trash, cannot be read; the node's log says why",
+        Obstacle::Replaced => "a later save has the name; give another path with --to to get the earlier one",
         Obstacle::NoDirectory => {
             "its directory is missing, or a file has that name; make it, or give another path with --to"
         }

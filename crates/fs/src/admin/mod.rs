@@ -11,6 +11,6 @@ mod trash;
 pub use at_rest::{FileAtRest, GroupAtRest};
 pub use features::order_features;
 pub use grow::order_growth;
-pub(crate) use quotas::unless_gone;
+pub(crate) use quotas::unless_deleted;
 pub use quotas::{LimitChange, NewLimit, QuotaReport, Statfs};
 pub use trash::PolicyChange;

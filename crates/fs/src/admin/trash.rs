@@ -27,6 +27,9 @@ impl Fs {
         }
         self.begin_to_use(Feature::Trash, Features::allow_trash).await?;
         self.make_trash_file().await?;
+        if let Some(quota) = self.read_quotas().await?.on(dir).filter(|quota| quota.trash.is_none()) {
+            self.finish_emptying(quota.id).await?;
+        }
         self.change_quota(dir, |quota, is_new| {
             let old = quota.trash.unwrap_or_default();
             quota.is_only_for_trash |= is_new;
@@ -40,7 +43,7 @@ impl Fs {
         self.publish_quotas(WaitFor::All).await
     }
 
-    /// Takes the trash of `dir` away. What is in it then expires.
+    /// Takes the trash of `dir` away. What is in it is out of reach at once, and is freed in the background.
     pub async fn disable_trash(&self, dir: FileId) -> Result<()> {
         self.reduce_quota(dir, |quota| {
             quota.trash.take().ok_or(Error::NoQuota)?;

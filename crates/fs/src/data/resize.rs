@@ -187,6 +187,7 @@ impl Fs {
         edit.fields().size = size.into();
         edit.fields().set(Flag::Inline, false);
         if size > 0 {
+            edit.charge(Amount::of_blocks(1))?;
             self.expect_room_on_disk()?;
             let claim = space.claim_run(1, None)?;
             let data = self.read_stored(locked, 0..BLOCK).await?;

@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, SIZE_MAX};
+use allmend_format::item::INLINE_BYTES_MAX;
 use allmend_format::item::Mapping;
 use allmend_format::quota::Amount;
 use allmend_journal::{Cover, Promise};
@@ -230,7 +231,9 @@ impl Fs {
                 false => (new_blocks + unpaid, tree_blocks + (3 + unpaid) * split_blocks(&tree)),
             };
         }
-        let label = locked.fields().quota.get().filter(|_| !is_stored);
+        let only_grows_inline =
+            data.is_empty() && locked.fields().has(Flag::Inline) && end <= INLINE_BYTES_MAX as u64;
+        let label = locked.fields().quota.get().filter(|_| !is_stored && !only_grows_inline);
         let charge = self.quotas.charge(label, Amount::of_blocks(new_blocks))?;
         let mut cover = Cover::Needless;
         if new_blocks + tree_blocks > 0 {

@@ -129,6 +129,7 @@ impl Fs {
             let (time, mut edits) =
                 (now(), [Edit::new(self, &child, space), Edit::new(self, &parent, space)]);
             edits[0].add_links(1, time)?;
+            edits[0].inherit_age(self.age_of_vacant(dir, name));
             edits[1].set_entry(name, Some(Target { file, kind: child.kind() }), time).await?;
             self.commit(edits).await?;
             Ok(self.entry(&parent, &child))
@@ -217,6 +218,7 @@ impl Fs {
             self.expect_vacant(&parent, name).await?;
             let description = Description::of(self, &parent).await?;
             let mut child = self.new_inode(dir, &description, new, caller, space).await?;
+            child.inherit_age(self.age_of_vacant(dir, name));
             let (file, time) = (child.file(), child.fields().born);
             let mut edit = Edit::new(self, &parent, space);
             edit.set_entry(name, Some(Target { file, kind: new.kind }), time).await?;

@@ -28,6 +28,7 @@ use futures::future::LocalBoxFuture;
 use crate::inode::{Exclusive, Namespace};
 use crate::{Fs, Result};
 
+pub(crate) use self::relink::Terms;
 pub(crate) use entries::check_name;
 pub use make::LINKS_MAX;
 pub use moves::Place;

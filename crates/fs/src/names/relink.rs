@@ -2,11 +2,13 @@
 //!
 //! This node's kernel has no part in the call, so it is treated as it is when a change is made for another node.
 
+use std::ops::ControlFlow;
+
 use allmend_env::{self as env, failpoint};
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, Time};
 use allmend_format::quota::{Amount, QuotaId};
-use allmend_format::trash::Record;
+use allmend_format::trash::{Record, Revival};
 use allmend_locks::Mode;
 
 use super::LINKS_MAX;
@@ -16,15 +18,27 @@ use crate::inode::{Exclusive, now};
 use crate::space::Reservation;
 use crate::{Error, Fs, Lock, Result};
 
+/// How a name comes back.
+#[derive(Clone, Copy)]
+pub(crate) struct Terms {
+    /// What a directory is to remember of it.
+    pub revival: Revival,
+    /// The `mtime` that this very restore has given to the directory that gets the name. It stays, unless it has changed.
+    pub dir_modified: Option<Time>,
+    /// Whether the name returns to where it was, so that no limit is evaded if the file has others in another quota.
+    pub is_in_place: bool,
+}
+
 impl Fs {
     /// Gives the file of `record` a vacant name, if `check` allows that for the file and the directory. It is `Stale` if the
-    /// record has gone, and `NotFound` if the directory has.
+    /// record has gone, and `NotFound` if the directory has. Returns the file's `mtime`.
     pub(crate) async fn relink(
         &self,
         record: &Record,
         (dir, name): (FileId, &[u8]),
+        terms: Terms,
         check: impl AsyncFn(&Exclusive, &Exclusive) -> Result<()>,
-    ) -> Result<()> {
+    ) -> Result<Time> {
         let file = record.removal.file;
         if file == dir {
             return Err(Error::Stale);
@@ -33,15 +47,15 @@ impl Fs {
             self.fetch_bin(record.bin).await?;
             let (child, parent) = self.lock_for_relink(file, dir, name).await?;
             self.expect_vacant(&parent, name).await?;
+            // A buffer is charged to the old label, and the check must see whether the file has changed.
+            self.write_back(&child).await?;
             check(&child, &parent).await?;
             let label = parent.fields().handed_down();
             if let Some(inner) = child.fields().inner_quota.get()
                 && self.quotas.table().quotas.get(&inner).is_some_and(|quota| quota.outer != label)
             {
-                return Ok(Some((inner, label)));
+                return Ok(ControlFlow::Continue((inner, label)));
             }
-            // A buffer is charged to the old label.
-            self.write_back(&child).await?;
             self.stop_caching(&parent).await;
             self.stop_caching(&child).await;
             child.names.changed();
@@ -51,24 +65,26 @@ impl Fs {
                 return Err(Error::Stale);
             }
             let (time, target) = (now(), Target { file, kind: child.kind() });
-            edits[0].revive(dir, label, time)?;
+            edits[0].revive(dir, label, time, terms)?;
+            if file.is_directory() && child.fields().trash_below.get().is_none() {
+                edits[0].keep_for_paths(Some(record.removal.tree));
+            }
             edits[1].set_entry(name, Some(target), time).await?;
-            parent
-                .fields()
-                .time_while_refilling()
-                .inspect(|earlier| edits[1].fields().refill_as_of(*earlier));
+            if terms.dir_modified == Some(parent.fields().modified) {
+                edits[1].fields().modified = parent.fields().modified;
+            }
             failpoint("fs.trash.before_restoring").await;
             self.commit(edits).await?;
             self.directories.hints.note(dir, name, Some(target));
             env::reached("a name came back from the trash");
             failpoint("fs.trash.after_restoring").await;
-            Ok(None)
+            Ok(ControlFlow::Break(child.fields().modified))
         };
         loop {
             match self.with_space(&attempt).await {
-                Ok(None) => return Ok(()),
+                Ok(ControlFlow::Break(modified)) => return Ok(modified),
                 // The top of a quota comes back to a place with other quotas around it.
-                Ok(Some((inner, outer))) => Box::pin(self.nest_quota(inner, outer)).await?,
+                Ok(ControlFlow::Continue((inner, outer))) => Box::pin(self.nest_quota(inner, outer)).await?,
                 Err(Error::OtherQuota) => Box::pin(self.catch_up_for_link(file, dir)).await?,
                 Err(error) => return Err(error),
             }
@@ -107,15 +123,15 @@ impl Fs {
 
 impl Edit<'_> {
     /// Trades one of the file's records for a name in `dir`, which hands down `label`.
-    fn revive(&mut self, dir: FileId, label: Option<QuotaId>, time: Time) -> Result<()> {
+    fn revive(&mut self, dir: FileId, label: Option<QuotaId>, time: Time, terms: Terms) -> Result<()> {
         let (is_directory, old) = (self.file().is_directory(), *self.fields());
         if old.links >= LINKS_MAX {
             return Err(Error::TooManyLinks);
         }
-        if old.quota.get() != label {
-            if old.links != 0 {
-                return Err(Error::OtherQuota);
-            }
+        if old.quota.get() != label && old.links != 0 && !terms.is_in_place {
+            return Err(Error::OtherQuota);
+        }
+        if old.quota.get() != label && old.links == 0 {
             self.fields().quota = label.into();
             self.charge(Amount::of(&old))?;
         }
@@ -125,9 +141,8 @@ impl Edit<'_> {
             .into_iter()
             .for_each(|flag| fields.set(flag, false));
         if is_directory {
-            fields.set(Flag::Restored, true);
-            fields.refill_as_of(old.time_before_emptying().unwrap_or(old.modified));
             self.move_into(dir, time);
+            self.fields().revive(terms.revival);
         }
         self.add_links(1 + i32::from(is_directory), time)
     }

@@ -2,6 +2,7 @@
 
 use allmend_env::failpoint;
 use allmend_format::inode::{FileKind, Time};
+use allmend_format::quota::QuotaId;
 use allmend_format::{FileId, NodeId};
 
 use super::entries::check_name;
@@ -10,6 +11,7 @@ use super::scope::Origin;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
+use crate::trash::Keeping;
 use crate::{Caller, Error, Fs, Renamed, Result, Root};
 
 impl Fs {
@@ -89,13 +91,14 @@ impl Fs {
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         scope.inode(dir).permissions(self).await?.check_removal(caller, &child.permissions(self).await?)?;
         expect_removable(child, is_directory, caller)?;
-        self.before_losing_name(child, caller).await?;
+        let label = scope.inode(dir).fields().handed_down();
+        let keeping = self.before_losing_name(child, (dir, name), label, caller).await?;
         let time = now();
         let mut edits = vec![Edit::new(self, scope.inode(dir), space), Edit::new(self, child, space)];
         edits[0].set_entry(name, None, time).await?;
         edits[1].lose_name(time)?;
         edits[1].remover = Some(caller.uid());
-        let tree = self.note_for_trash(child, &mut edits[1], (dir, name), caller).await?;
+        let tree = self.note_for_trash(child, &mut edits[1], (dir, name), keeping, caller).await?;
         edits[0].keep_for_paths(tree);
         failpoint("fs.unlink.before_commit").await;
         self.commit_call(origin.forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None })
@@ -105,14 +108,25 @@ impl Fs {
         Ok(child.id)
     }
 
-    /// What must be seen to before a transaction takes a name of `file`, or prepares to.
-    pub(super) async fn before_losing_name(&self, file: &Exclusive, caller: &dyn Caller) -> Result<()> {
+    /// What must be seen to before a transaction takes a `name` of `file`, or prepares to. Its directory hands down `label`.
+    pub(super) async fn before_losing_name(
+        &self,
+        file: &Exclusive,
+        name: (FileId, &[u8]),
+        label: Option<QuotaId>,
+        caller: &dyn Caller,
+    ) -> Result<Keeping> {
+        let keeping = self.keeping(file, name, label).await?;
         if file.kind() == FileKind::Directory || file.fields().links.get() <= 1 {
-            self.before_noting(file).await;
-            return self.expect_room_for_orphan(file, caller.uid()).await;
+            if keeping.tree.is_some() {
+                self.before_noting(file).await;
+            }
+            self.expect_room_for_orphan(file, caller.uid()).await?;
+        } else {
+            // A later write-back would stamp its own, older time over that of this change.
+            self.write_back(file).await?;
         }
-        // A later write-back would stamp its own, older time over that of this change.
-        self.write_back(file).await
+        Ok(keeping)
     }
 }
 

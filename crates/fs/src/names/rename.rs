@@ -18,6 +18,7 @@ use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
 use crate::inode::{Provisional, Shared, now};
 use crate::space::Reservation;
+use crate::trash::Keeping;
 use crate::{Caller, Error, Fs, Lock, NewFile, Rename, Renamed, Result, Root, WRITE};
 
 /// The old name and the new, each as directory and name.
@@ -52,9 +53,10 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<Renamed> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
+        let mut refused = None;
         loop {
             match self.rename_within_quota(names, rule, caller).await {
-                Err(Error::OtherQuota) => Box::pin(self.catch_up_for_rename(names)).await?,
+                Err(Error::OtherQuota) => Box::pin(self.catch_up_for_rename(names, &mut refused)).await?,
                 renamed => {
                     let was_vacant = matches!(renamed, Ok(Renamed { other: None, .. }));
                     self.note_new_name(names[1].0, NewName::Renamed, !was_vacant);
@@ -275,10 +277,16 @@ impl Fs {
         for target in [Some(moved), swapped].into_iter().flatten() {
             self.quotas.check_rename(target.file, &scope.inode(target.file).fields(), labels)?;
         }
+        let mut keeping = Keeping { tree: None, age: self.age_of_vacant(to_dir, to) };
         if let (Rename::Replace, Some(replaced)) = (rule, other) {
             expect_removable(scope.inode(replaced.file), moved.is_directory(), caller)?;
-            self.before_losing_name(scope.inode(replaced.file), caller).await?;
+            keeping =
+                self.before_losing_name(scope.inode(replaced.file), names[1], labels[1], caller).await?;
+        } else if let Some(swapped) = swapped {
+            self.before_leaving_name(scope.inode(swapped.file), names[1], labels[1]).await;
+            keeping.age = self.age_of_vacant(to_dir, to);
         }
+        self.before_leaving_name(scope.inode(moved.file), names[0], labels[0]).await;
         // Programs publish by renaming what they have written, and expect never to see it empty.
         for target in [Some(moved), swapped].into_iter().flatten() {
             self.write_back(scope.inode(target.file)).await?;
@@ -300,6 +308,7 @@ impl Fs {
             let Some(target) = target else { continue };
             let mut edit = edit(target.file);
             edit.fields().changed = time;
+            edit.inherit_age(if target == moved { keeping.age } else { self.age_of_vacant(from_dir, from) });
             if target.is_directory() {
                 edit.move_into(parent, time);
             } else if labels[0] != labels[1] {
@@ -311,8 +320,9 @@ impl Fs {
             let mut edit = edit(replaced.file);
             edit.lose_name(time)?;
             edit.remover = Some(caller.uid());
-            let tree =
-                self.note_for_trash(scope.inode(replaced.file), &mut edit, (to_dir, to), caller).await?;
+            let tree = self
+                .note_for_trash(scope.inode(replaced.file), &mut edit, (to_dir, to), keeping, caller)
+                .await?;
             edits[usize::from(to_dir != from_dir)].keep_for_paths(tree);
             edits.push(edit);
         }

@@ -2,6 +2,7 @@
 //!
 //! Such a file is an open orphan from its first transaction, so a crash or a close frees it. Unlike other orphans it may be
 //! linked, once, on the node that has it open. The sweep then finds that it has a name, and stops listing it.
+//! Its `parent` is the directory that it was made in, whose label it follows.
 
 use super::owner::Description;
 use crate::inode::txn::Fate;
@@ -25,6 +26,7 @@ impl Fs {
             let mut edit = self.new_inode(dir, &description, new, caller, space).await?;
             let file = edit.file();
             (edit.fields().links, edit.fate, edit.remover) = (0.into(), Fate::Listed, Some(caller.uid()));
+            edit.fields().parent = dir;
             self.commit([edit]).await?;
             let locked = self.newborn(file);
             let handle = self.handle(&locked);

@@ -8,12 +8,14 @@
 //! that node's allowance, which is kept small.
 //!
 //! A call is refused only if what is *used* leaves it no room. If other nodes' allowances or deleted files are in the
-//! way, it recalls those and polls again.
+//! way, it recalls those and polls again. A silent node may have freed any amount, so **nothing is refused on an estimate:**
+//! the call waits until that node has answered or has been recovered.
 
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use allmend_cluster::Blockage;
 use allmend_env::{self as env, Instant};
 use allmend_format::BLOCK_BYTES;
 use allmend_format::quota::{Amount, Limits, QuotaId};
@@ -36,7 +38,10 @@ const FILES_FLOOR: i64 = 32;
 /// wait for a lock whose holder needs an allowance before it can let go.
 const PROMISE: Duration = Duration::from_millis(100);
 
-/// How long a call waits for deleted files to be freed, and how often it looks.
+/// How often a call asks again while a node is silent.
+const SILENCE_POLL: Duration = Duration::from_millis(100);
+
+/// How long a call waits for deleted files while none is freed, and how often it looks.
 const FREEING_PATIENCE: Duration = Duration::from_secs(5);
 const FREEING_POLL: Duration = Duration::from_millis(20);
 
@@ -82,6 +87,8 @@ enum Verdict {
     Contended,
     /// There will be room once deleted files have been freed.
     Freeing,
+    /// There is none, unless a silent node has made some.
+    Unsure,
     Refused,
 }
 
@@ -167,6 +174,8 @@ impl Account {
         self.promised.0 = Amount::ZERO;
         if covers(self.room, need) {
             Verdict::Contended
+        } else if others.is_estimated {
+            Verdict::Unsure
         } else if covers(self.room + others.dying + self.dying, need) {
             Verdict::Freeing
         } else {
@@ -254,17 +263,38 @@ impl Quotas {
             Some((.., Some((_, ended)))) => env::sleep_until(ended + self.pause()).await,
             Some(_) => {}
         }
+        // When the wait for deleted files began or last bore fruit, and the most room that there has been.
+        let (mut hoped, mut most) = (env::now(), None);
         for tries in 0u32.. {
             interrupt::check()?;
             let began = env::now();
-            match self.try_raise(quota, need, tries > 0).await? {
+            let verdict = self.try_raise(quota, need, tries > 0).await?;
+            let room = self.with_account(quota, |account| account.room).unwrap_or_default().min(need);
+            let best = most.map_or(room, |most: Amount| most.max(room));
+            if most.replace(best) != Some(best) || matches!(verdict, Verdict::Unsure) {
+                hoped = env::now();
+            }
+            match verdict {
+                Verdict::Unsure
+                    if self
+                        .volume
+                        .members()
+                        .into_iter()
+                        .any(|it| self.volume.cluster.is_blocked(Blockage::Recovery(it))) =>
+                {
+                    return Err(Error::Blocked);
+                }
+                Verdict::Unsure => {
+                    env::reached("a call at a limit waited for a silent node");
+                    env::sleep(SILENCE_POLL.max(self.pause())).await;
+                }
                 Verdict::Granted => break,
                 Verdict::Contended if tries == 0 => env::reached("allowances were recalled"),
                 // Nodes that seek the last of the room together must take turns.
                 Verdict::Contended => {
                     env::sleep(self.pause() * tries.min(8) * (env::random() % 16) as u32 / 16).await;
                 }
-                Verdict::Freeing if came.elapsed() < FREEING_PATIENCE => {
+                Verdict::Freeing if hoped.elapsed() < FREEING_PATIENCE => {
                     env::reached("a call waited for deleted files to leave a quota");
                     env::sleep(FREEING_POLL.max(self.pause()) * tries.min(1)).await;
                 }

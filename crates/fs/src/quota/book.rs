@@ -206,9 +206,14 @@ impl Quotas {
         let asked =
             self.volume.members().into_iter().filter(|node| depth > Depth::Recent || stirred.contains(node));
         let ask = async |node| {
-            Some((node, self.hear_since(Protocols::QUOTA_BOOKS, node, QUOTA_SHARE, &(quota, depth)).await?))
+            (node, self.hear_since(Protocols::QUOTA_BOOKS, node, QUOTA_SHARE, &(quota, depth)).await)
         };
-        for (node, Report { share, hearsay }) in join_all(asked.map(ask)).await.into_iter().flatten() {
+        for (node, report) in join_all(asked.map(ask)).await {
+            let Some(Report { share, hearsay }) = report else {
+                // Its last answer would pass for exact.
+                entries.answers.remove(&node.slot);
+                continue;
+            };
             entries.answers.insert(node.slot, vec![share]);
             book.stirred.borrow_mut().extend(share.is_none().then_some(node));
             hearsay.into_iter().for_each(|(teller, told)| self.others.note(teller, quota, told));

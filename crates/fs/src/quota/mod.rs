@@ -18,7 +18,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
 use allmend_format::inode::Inode;
-use allmend_format::quota::{Amount, QuotaId};
+use allmend_format::quota::{Amount, Limits, Quota, QuotaId};
 use allmend_format::{Block, FileId};
 use allmend_journal::Change;
 use tokio::sync::Notify;
@@ -42,6 +42,8 @@ pub(crate) struct Quotas {
     books: Books,
     /// Signalled when this node has begun to add or to remove a quota.
     pub has_work: Notify,
+    /// What its last try at that could not read.
+    pub walk_failure: RefCell<Option<Error>>,
 }
 
 /// What frees orphans.
@@ -52,8 +54,8 @@ pub(crate) trait Sweep {
 
 impl Quotas {
     pub fn new(volume: Rc<Volume>, sweep: Weak<dyn Sweep>) -> Rc<Self> {
-        let (file, accounts, others, books, has_work) = Default::default();
-        Rc::new(Self { volume, sweep, file, accounts, others, books, has_work })
+        let (file, accounts, others, books, has_work, walk_failure) = Default::default();
+        Rc::new(Self { volume, sweep, file, accounts, others, books, has_work, walk_failure })
     }
 
     /// Counts the change of an inode in the transaction being appended. `None` stands for a file that does not exist.
@@ -96,8 +98,10 @@ impl Quotas {
         [one, other]: [Option<QuotaId>; 2],
     ) -> Result<()> {
         let table = self.table();
-        // No limit is evaded at the edge of a mere trash. A file gets its new label as it crosses, which a whole tree could not.
-        if one != other && !file.is_directory() && table.set_around(one) == table.set_around(other) {
+        // No limit is evaded at the edge of a mere trash. A file gets its new label as it crosses, which a whole tree could not,
+        // nor a file that leaves other names behind.
+        let is_alone = !file.is_directory() && inode.links <= 1;
+        if one != other && is_alone && table.set_around(one) == table.set_around(other) {
             return Ok(());
         }
         let walk = table.walk();
@@ -105,9 +109,21 @@ impl Quotas {
         if one != other || escapes { Err(Error::OtherQuota) } else { Ok(()) }
     }
 
-    /// See [`Accounts::adopt`].
-    pub fn adopt(&self, table: QuotaTable, new_pages: Vec<Block>) {
+    /// See [`Accounts::adopt`]. The others are told what this node uses of a quota that has changed: it may have taken any
+    /// amount without a poll, while there was no limit or the files were being counted.
+    pub fn adopt(self: &Rc<Self>, table: QuotaTable, new_pages: Vec<Block>) {
+        let old = self.table();
         self.accounts.borrow_mut().adopt(table, new_pages);
+        let is_news = |quota: &&Quota| {
+            quota.limits != Limits::default()
+                && old.quotas.get(&quota.id).is_some_and(|old| old != *quota)
+                && self.own_use(quota.id) != Amount::ZERO
+        };
+        let news = Vec::from_iter(self.table().quotas.values().filter(is_news).map(|quota| quota.id));
+        if !news.is_empty() {
+            let quotas = self.clone();
+            allmend_env::spawn(async move { drop(quotas.poll(&news, false).await) });
+        }
     }
 
     /// This node's copy of the quota file.

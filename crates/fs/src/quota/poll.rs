@@ -316,7 +316,7 @@ impl Quotas {
         stored
     }
 
-    fn own_use(&self, quota: QuotaId) -> Amount {
+    pub(super) fn own_use(&self, quota: QuotaId) -> Amount {
         self.with_account(quota, |account| account.used).unwrap_or_default()
     }
 

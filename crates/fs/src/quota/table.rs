@@ -1,6 +1,6 @@
 //! What the quota file says: the quotas, how they nest, and where their counters lie.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allmend_format::inode::{Flag, Inode};
 use allmend_format::quota::{Quota, QuotaId, QuotaState};
@@ -51,10 +51,12 @@ impl QuotaTable {
 
     /// The innermost of those that somebody has set as a quota.
     pub fn set_around(&self, label: Option<QuotaId>) -> Option<QuotaId> {
-        match self.around(label).take_while(|quota| quota.is_only_for_trash).last() {
-            Some(outermost) => outermost.outer,
-            None => label,
-        }
+        self.outermost_mere_trash(label).map_or(label, |outermost| outermost.outer)
+    }
+
+    /// The last of those that come before that one.
+    pub fn outermost_mere_trash(&self, label: Option<QuotaId>) -> Option<&Quota> {
+        self.around(label).take_while(|quota| quota.is_only_for_trash).last()
     }
 
     /// The innermost of those that has a trash, and what that keeps.
@@ -69,9 +71,19 @@ impl QuotaTable {
             .find(|quota| quota.top == dir && matches!(quota.state, QuotaState::Adding | QuotaState::Active))
     }
 
-    /// The lowest number that no quota has.
-    pub fn vacant_id(&self) -> Option<QuotaId> {
-        QuotaId::all().find(|id| !self.quotas.contains_key(id))
+    /// What each trash keeps.
+    pub fn policies(&self) -> impl Iterator<Item = Policy> {
+        self.quotas.values().filter_map(|quota| quota.trash)
+    }
+
+    /// Whether `tree` is known to have no trash.
+    pub fn has_given_up_trash(&self, tree: QuotaId) -> bool {
+        self.quotas.get(&tree).is_some_and(|quota| quota.trash.is_none())
+    }
+
+    /// The lowest number that no quota has, and that is not `taken`.
+    pub fn vacant_id(&self, taken: &BTreeSet<QuotaId>) -> Option<QuotaId> {
+        QuotaId::all().find(|id| !self.quotas.contains_key(id) && !taken.contains(id))
     }
 }
 

@@ -75,7 +75,7 @@ pub(crate) trait Files {
     fn empty_buffers(&self) -> LocalBoxFuture<'_, ()>;
 
     /// Frees some of the trash for a call that has been refused `blocks`. False if it has nothing to give. Not for rounds.
-    fn give_up_trash(&self, blocks: u64) -> LocalBoxFuture<'_, Result<bool>>;
+    fn give_up_trash(&self, blocks: Option<u64>) -> LocalBoxFuture<'_, Result<bool>>;
 
     /// The exclusive lock of `file`, if it can be had and used without a wait.
     fn try_lock(&self, file: FileId) -> Option<Guard>;

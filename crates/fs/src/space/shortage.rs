@@ -52,14 +52,14 @@ impl Allocator {
                     Box::pin(self.quotas.raise_allowance(quota, need)).await?;
                     continue;
                 }
-                Err(Error::Disk(DiskError::NoSpace)) if space.forgo_extras() => continue,
                 Err(Error::Disk(DiskError::NoSpace)) if self.refusals.losses.get() == losses => {
                     was_refused = true;
-                    if !Box::pin(self.may_get_room_from_trash()).await? {
+                    if !Box::pin(self.may_get_room_from_trash()).await? && !space.forgo_extras() {
                         return Err(DiskError::NoSpace.into());
                     }
                     continue;
                 }
+                Err(Error::Disk(DiskError::NoSpace)) if space.forgo_extras() => continue,
                 Ok(done) if was_refused => {
                     self.note_room_from_trash();
                     return Ok(done);
@@ -95,7 +95,7 @@ impl Allocator {
                 Err(Error::NoSpace) if self.superblock.features.may_have_trash() => {}
                 outcome => return outcome,
             }
-            let is_empty = !self.files()?.give_up_trash(blocks).await?;
+            let is_empty = !self.files()?.give_up_trash(Some(blocks)).await?;
             if std::mem::replace(&mut was_empty, is_empty) && is_empty {
                 return Err(Error::NoSpace);
             }

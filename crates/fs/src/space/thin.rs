@@ -104,7 +104,7 @@ impl Allocator {
         if !self.superblock.features.may_have_trash() {
             return Ok(false);
         }
-        let has_given = self.files()?.give_up_trash(u64::MAX).await?;
+        let has_given = self.files()?.give_up_trash(None).await?;
         let spell = self.refusals.spell.get().filter(|(last, _)| !has_given && last.elapsed() < 2 * HOPE_FOR);
         let until = spell.map_or(env::now() + HOPE_FOR, |(_, until)| until);
         self.refusals.spell.set(Some((env::now(), until)));

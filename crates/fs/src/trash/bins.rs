@@ -1,13 +1,16 @@
 //! Finding, making and reading the bins. They are ordinary files under ordinary locks, so any node can use any of them.
 
+use std::collections::BTreeSet;
 use std::ops::{ControlFlow, RangeInclusive};
 
 use allmend_env::failpoint;
 use allmend_format::inode::{FileKind, Flag};
 use allmend_format::item::CONTENT;
-use allmend_format::trash::{Record, Removal, decode_bin};
+use allmend_format::quota::QuotaId;
+use allmend_format::trash::{Record, Removal, Stamp, decode_bin};
 use allmend_format::{Damage, FileId, Slot};
 use allmend_locks::Mode;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use zerocopy::IntoBytes;
 
@@ -86,6 +89,28 @@ impl Fs {
         .await
     }
 
+    /// The oldest record of each tree that has any in `bin`, as far as that can be read.
+    pub(super) async fn first_records(&self, bin: FileId) -> Result<Vec<Record>> {
+        let (mut firsts, mut from) = (Vec::new(), 0);
+        while let Some(first) = unless_damaged(self.records(bin, from..=*CONTENT.end(), 1).await)?.pop() {
+            from = Stamp::last_key_beside(first.key) + 1;
+            firsts.push(first);
+        }
+        Ok(firsts)
+    }
+
+    /// The same for all bins.
+    pub(super) async fn all_first_records(&self) -> Result<Vec<Record>> {
+        let bins = unless_damaged(self.bins().await)?;
+        let read = join_all(bins.iter().map(|(_, bin)| self.first_records(*bin))).await;
+        Ok(read.into_iter().collect::<Result<Vec<_>>>()?.concat())
+    }
+
+    /// The trees that have records. A repair may have taken some of them out of the quota file.
+    pub(crate) async fn trees_with_records(&self) -> Result<BTreeSet<QuotaId>> {
+        Ok(self.all_first_records().await?.iter().map(|first| first.removal.tree).collect())
+    }
+
     /// Brings the lock of `bin` here, so that no file is held while a silent node is waited for.
     pub(crate) async fn fetch_bin(&self, bin: FileId) -> Result<()> {
         match self.locks.holds(Lock::File(bin).key()) {
@@ -103,7 +128,7 @@ impl Fs {
         }
     }
 
-    async fn read_bin(&self, bin: FileId) -> Result<Shared> {
+    pub(super) async fn read_bin(&self, bin: FileId) -> Result<Shared> {
         match self.shared(bin).await {
             Ok(locked) if locked.fields().has(Flag::Bin) => Ok(locked),
             Ok(_) | Err(Error::Stale) => Err(self.diagnose(bin).await),

@@ -1,7 +1,7 @@
-//! Emptying the trash: when its time is up, when the volume is nearly full, and before any call is refused space.
+//! Emptying the trash when its time is up. `room` does so earlier, for space.
 //!
-//! Each node expires its own bin by time. The first active member does so for the slots that nobody has, and watches
-//! how full the volume is. Space is taken from the oldest records of all bins together, by one node at a time.
+//! Each node expires its own bin, and the first active member those of the slots that nobody has. A record is due only by a
+//! policy and a clock that were read after it.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -9,40 +9,34 @@ use std::time::Duration;
 use allmend_env::{self as env, Pace, failpoint};
 use allmend_format::FileId;
 use allmend_format::inode::Flag;
-use allmend_format::item::CONTENT;
 use allmend_format::quota::QuotaId;
-use allmend_format::trash::{Record, Stamp};
+use allmend_format::trash::{Policy, Record, Stamp};
 use allmend_locks::Mode;
-use futures::future::join_all;
 use futures::{StreamExt, stream};
 
 use super::bins::unless_damaged;
-use crate::inode::now;
 use crate::inode::txn::{Edit, Fate};
-use crate::space::{Reservation, is_stalled};
-use crate::{Error, Fs, Interrupt, Lock, Result};
-
-/// The trash gives way so that the volume is no fuller than this.
-pub const TRASH_FULL_PERCENT: u64 = 85;
+use crate::quota::QuotaTable;
+use crate::space::Reservation;
+use crate::{Error, Fs, Interrupt, Lock, Result, interrupt};
 
 /// How often a node looks for records that are due.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+pub(super) const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 /// How many records of one tree in one bin are read at a time, and how many are expired side by side.
-const BATCH_RECORDS: usize = 128;
+pub(super) const BATCH_RECORDS: usize = 128;
 const WIDTH: usize = 32;
-
-/// A call that lacks space has at least this part of the volume freed, so that the next ones need not come here.
-const CALL_IN_SHARE: u64 = 1000;
 
 /// A file that has a record may also have a name, and be mapped on a node that is waiting for this very space.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// A file that expires before it was trashed is left to its remover's sweep, which comes within this time.
-const SWEPT_WITHIN: Duration = Duration::from_secs(3);
+/// A bin's clock is stored this many times within the shortest `keep`, and at least this often. The time since then does
+/// not count if another node takes the bin over.
+const CLOCK_STORES: u32 = 16;
+const CLOCK_STORE_SECONDS_MAX: u32 = 60;
 
-/// How long a call waits while another node is making room.
-const PAUSE: Duration = Duration::from_millis(25);
+/// How long a call waits while another node is in the way.
+pub(super) const PAUSE: Duration = Duration::from_millis(25);
 
 impl Fs {
     /// Expires what is due, and what the volume has no room for. Runs for as long as the node does.
@@ -52,6 +46,8 @@ impl Fs {
         }
         loop {
             let Some(turn) = self.background_turn() else { return };
+            self.trash.vacated.forget_old();
+            self.trash.clocks.own();
             let has_expired =
                 self.expire_some().await.inspect_err(|error| tracing::debug!("tending the trash: {error}"));
             drop(turn);
@@ -61,16 +57,21 @@ impl Fs {
         }
     }
 
-    /// Gives up some of the trash for a call that has been refused `blocks`. False if it has nothing to give.
-    pub(crate) async fn call_in_trash(&self, blocks: u64) -> Result<bool> {
-        let _turn = self.trading_turn().ok_or(Error::Stopped)?;
-        let blocks = blocks.max(self.superblock.space_blocks() / CALL_IN_SHARE);
-        // The work is the node's, though a call has begun it.
-        match Interrupt::default().scope(self.expire_oldest(blocks)).await? {
-            Some(has_expired) => Ok(has_expired),
-            None => {
+    /// Deletes what is left in the trash that `tree` has given up, so that it does not come back with a new one.
+    pub(crate) async fn finish_emptying(&self, tree: QuotaId) -> Result<()> {
+        self.settle_trash().await?;
+        loop {
+            let mut records = Vec::new();
+            for first in self.all_first_records().await?.iter().filter(|first| first.removal.tree == tree) {
+                records.extend(self.batch_from(first).await?);
+            }
+            if records.is_empty() || !self.read_quotas().await?.has_given_up_trash(tree) {
+                return Ok(());
+            }
+            interrupt::between_steps().await?;
+            let _turn = self.background_turn().ok_or(Error::Stopped)?;
+            if !Interrupt::default().scope(self.expire(records)).await? {
                 env::sleep(PAUSE).await;
-                Ok(true)
             }
         }
     }
@@ -81,100 +82,44 @@ impl Fs {
         let is_first = self.cluster.view().active().next() == Some(me);
         let mut bins = self.bins().await?;
         bins.retain(|(slot, _)| *slot == me.slot || is_first && !self.is_owned(*slot));
-        // The time is taken first, so a tree that has just got its trash has no record that seems due for lack of one.
-        let (present, table) = (Stamp::at(now()), self.read_quotas().await?);
-        let policy = |tree| table.quotas.get(&tree).and_then(|quota| quota.trash);
-        let due = |tree| present.earlier_by(policy(tree).map_or(0, |it| it.keep_seconds));
-        let mut has_expired = false;
+        let (table, mut has_expired) = (self.read_quotas().await?, false);
         for (_, bin) in bins {
-            has_expired |= self.expire(self.oldest_records(bin, due).await?.concat()).await?;
+            has_expired |= self.expire(self.due_records(bin, &table).await?).await?;
         }
-        let is_in_use = table.quotas.values().any(|quota| quota.trash.is_some());
-        if is_first
-            && is_in_use
-            && let blocks @ 1.. = self.blocks_too_many().await?
-        {
-            has_expired |= self.expire_oldest(blocks).await? == Some(true);
-        }
-        Ok(has_expired)
+        let is_in_use = table.policies().next().is_some();
+        Ok(self.make_room_unasked(is_first && is_in_use).await? || has_expired)
     }
 
-    async fn blocks_too_many(&self) -> Result<u64> {
-        // Nothing tells how much a thin disk lacks. So it gets one batch after another, for as long as it is found full.
-        if self.is_room_wanted() {
-            return Ok(u64::MAX);
+    /// A batch of the records in `bin` whose time is up. The `table` only tells where to look.
+    async fn due_records(&self, bin: FileId, table: &QuotaTable) -> Result<Vec<Record>> {
+        let (firsts, mut records) = (self.first_records(bin).await?, Vec::new());
+        if firsts.is_empty() {
+            return Ok(records);
         }
-        let usage = self.statfs().await?;
-        Ok((usage.blocks * (100 - TRASH_FULL_PERCENT) / 100)
-            .saturating_sub(usage.free_blocks)
-            .saturating_sub(self.blocks_being_freed()))
+        let (present, stored) = self.bin_clock(bin).await?;
+        let shortest = table.policies().map(|it| it.keep_seconds).min().unwrap_or(u32::MAX);
+        let is_stale =
+            stored < Some(present.earlier_by((shortest / CLOCK_STORES).clamp(1, CLOCK_STORE_SECONDS_MAX)));
+        if is_stale && !self.is_room_wanted() {
+            self.store_bin_clock(bin).await?;
+        }
+        for first in firsts.iter().filter(|first| is_due(first, table, present)) {
+            records.extend(self.batch_from(first).await?);
+        }
+        let ((present, _), table) = (self.bin_clock(bin).await?, self.read_quotas().await?);
+        records.retain(|record| is_due(record, &table, present));
+        Ok(records)
     }
 
-    /// Without counting these, the whole trash would be emptied for want of the space of one file.
-    fn blocks_being_freed(&self) -> u64 {
-        self.trash
-            .being_freed
-            .get()
-            .filter(|(_, since)| since.elapsed() < SWEPT_WITHIN)
-            .map_or(0, |(blocks, _)| blocks)
-    }
-
-    /// Expires one batch of the volume's oldest records, or as few as hold so many `blocks`. Says whether any has
-    /// expired, unless another node is in the way.
-    async fn expire_oldest(&self, blocks: u64) -> Result<Option<bool>> {
-        let bins = unless_damaged(self.bins().await)?;
-        let read = join_all(bins.iter().map(|(_, bin)| self.oldest_records(*bin, |_| Stamp::MAX))).await;
-        let runs = read.into_iter().collect::<Result<Vec<_>>>()?.concat();
-        if runs.is_empty() {
-            return Ok(Some(false));
-        }
-        let Some(_turn) = self.locks.try_lock(Lock::Trash.key(), Mode::Exclusive).await? else {
-            return Ok(None);
-        };
-        // Past the end of a run that was cut short, older records than those read may be missing.
-        let stamp = |record: &Record| Stamp::in_key(record.key);
-        let horizon =
-            runs.iter().filter_map(|run| run.get(BATCH_RECORDS - 1)).map(stamp).min().unwrap_or(Stamp::MAX);
-        let (mut records, mut wanted) = (runs.concat(), blocks);
-        records.sort_by_key(stamp);
-        records.retain(|record| {
-            let is_wanted = wanted > 0 && stamp(record) <= horizon;
-            wanted = wanted.saturating_sub(record.removal.blocks);
-            is_wanted
-        });
-        env::reached("the trash gave way");
-        self.warn_of_early_expiry();
-        let view = self.cluster.view();
-        let has_expired = self.expire(records).await?;
-        let was_held_up = is_stalled(&view) || view.number != self.cluster.view().number;
-        Ok((has_expired || !was_held_up).then_some(has_expired))
-    }
-
-    fn warn_of_early_expiry(&self) {
-        if self.trash.warned_at.get().is_none_or(|at| at.elapsed() > Duration::from_secs(3600)) {
-            self.trash.warned_at.set(Some(env::now()));
-            tracing::warn!(
-                "the volume is over {TRASH_FULL_PERCENT}% full, or its thin disk is full, so the trash is emptied early; \
-                 delete files or grow the volume"
-            );
-        }
-    }
-
-    /// For each tree that has any in `bin`, a run of its oldest records that are no later than `due` says.
-    async fn oldest_records(&self, bin: FileId, due: impl Fn(QuotaId) -> Stamp) -> Result<Vec<Vec<Record>>> {
-        let (mut runs, mut from) = (Vec::new(), 0);
-        while let [first] = &unless_damaged(self.records(bin, from..=*CONTENT.end(), 1).await)?[..] {
-            let last = due(first.removal.tree).key(first.removal.tree);
-            if first.key <= last {
-                runs.push(unless_damaged(self.records(bin, first.key..=last, BATCH_RECORDS).await)?);
-            }
-            from = Stamp::last_key_beside(first.key) + 1;
-        }
-        Ok(runs)
+    /// A batch of the records of one tree in one bin, from the `first` on.
+    pub(super) async fn batch_from(&self, first: &Record) -> Result<Vec<Record>> {
+        unless_damaged(
+            self.records(first.bin, first.key..=Stamp::last_key_beside(first.key), BATCH_RECORDS).await,
+        )
     }
 
     /// Expires those of `records` that it can, and frees their files. False if that was none.
-    async fn expire(&self, records: Vec<Record>) -> Result<bool> {
+    pub(super) async fn expire(&self, records: Vec<Record>) -> Result<bool> {
         let pace = Pace::default();
         let expire = async |record: Record| {
             pace.step().await;
@@ -227,6 +172,17 @@ impl Fs {
         failpoint("fs.trash.after_expiry").await;
         Ok(true)
     }
+}
+
+/// Whether the time of `record` is up when its bin's clock shows `present`. If a repair has lost its policy, it waits until
+/// some tree has a trash again, and then goes by the longest that there is, and the default.
+fn is_due(record: &Record, table: &QuotaTable, present: Stamp) -> bool {
+    let keep_seconds = match table.quotas.get(&record.removal.tree).map(|quota| quota.trash) {
+        Some(None) => return true,
+        Some(Some(policy)) => Some(policy.keep_seconds),
+        None => table.policies().map(|it| it.keep_seconds.max(Policy::default().keep_seconds)).max(),
+    };
+    keep_seconds.is_some_and(|keep| Stamp::in_key(record.key) <= present.earlier_by(keep))
 }
 
 impl Edit<'_> {

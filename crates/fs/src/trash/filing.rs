@@ -16,7 +16,6 @@ use allmend_locks::{Guard, Mode};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
-use crate::inode::now;
 use crate::inode::txn::Edit;
 use crate::peers::FILE_NOTES;
 use crate::space::Reservation;
@@ -112,12 +111,14 @@ impl Fs {
 
     /// Answers [`Fs::settle_trash`]. The ledger must have been read.
     pub(crate) fn serve_trash(&self) {
+        self.serve_clock();
         self.serve(FILE_NOTES, async |fs, _, (): ()| {
             let Some(_turn) = fs.background_turn() else { return false };
             // A volume that has no room for the records keeps no trash.
             let filed = fs.file_notes_of(fs.orphans_with_work(), IfBusy::Wait).await;
             // This node is not asked again, so its death must not turn the records back into notes.
-            (filed.is_ok() || fs.is_out_of_space()) && fs.journal.durable(fs.journal.last()).await.is_ok()
+            (filed.is_ok() || fs.has_no_room_for_trash())
+                && fs.journal.durable(fs.journal.last()).await.is_ok()
         });
     }
 
@@ -139,7 +140,7 @@ impl Fs {
 
     /// Says whether `file` has more.
     async fn file_one_note(&self, file: FileId, if_busy: IfBusy, space: &Reservation) -> Result<bool> {
-        if self.is_out_of_space() || !self.ledger.borrow().lists(file) {
+        if self.has_no_room_for_trash() || !self.ledger.borrow().lists(file) {
             return Ok(false);
         }
         let bin = Box::pin(async {
@@ -167,14 +168,15 @@ impl Fs {
             Err(error) => Err(error),
         };
         let recording = match (&locked_bin, note) {
+            (_, None) => Ok(None),
             (Ok(bin), Some(note)) => {
                 self.record(Edit::new(self, bin, space), Removal { file, ..note }).await.map(Some)
             }
-            (Ok(_), None) => Ok(None),
             (Err(error), _) => Err(error.clone()),
         };
-        // Notes that a damaged bin cannot take would fill the ledger, and then nothing could be removed on this node.
-        let recording = super::bins::unless_damaged(recording)?;
+        // The note stays, and the sweep has it tried again.
+        self.trash.bin_damage.replace(recording.as_ref().err().filter(|it| it.is_damage()).cloned());
+        let recording = recording?;
         edit.add_records(recording.is_some().into());
         failpoint("fs.trash.before_filing").await;
         self.commit(Vec::from_iter([edit].into_iter().chain(recording))).await?;
@@ -185,15 +187,13 @@ impl Fs {
 
     /// Adds a record of `removal` to the edit of a `bin`.
     async fn record<'a>(&self, mut bin: Edit<'a>, removal: Removal) -> Result<Edit<'a>> {
-        let (present, last) = (Stamp::at(now()), self.trash.last_stamp.get());
-        // A clock that has been set back is followed.
-        let mut stamp = if last.earlier_by(60) < present { present.max(last.next()) } else { present };
+        let mut stamp = self.trash.clocks.wind(&mut bin).await?;
         while stamp < Stamp::MAX
             && bin.tree.first(stamp.key(removal.tree)..=stamp.key(removal.tree)).await?.is_some()
         {
             stamp = stamp.next();
         }
-        self.trash.last_stamp.set(stamp);
+        self.trash.found_empty_at.take();
         bin.insert(stamp.key(removal.tree), &removal.encode()).await?;
         Ok(bin)
     }

@@ -3,10 +3,12 @@
 //! A user is shown what he could have read: he must be able to search each directory on the way to the path, to list each
 //! one below it, and to read the file. For what has been removed, its last permissions count.
 
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, SystemTime};
 
 use allmend_format::FileId;
-use allmend_format::inode::{FileKind, Inode, PERMISSION_BITS, Time};
+use allmend_format::inode::{FileKind, Flag, Inode, PERMISSION_BITS, Time};
 use allmend_format::trash::Record;
 use allmend_locks::Mode;
 use futures::{StreamExt, stream};
@@ -14,9 +16,9 @@ use serde::{Deserialize, Serialize};
 
 use super::restore::Destination;
 use super::search::{Finds, Search, Versions};
-use crate::admin::unless_gone;
+use crate::admin::unless_deleted;
 use crate::names::check_name;
-use crate::{Caller, Fs, Permissions, READ, Result};
+use crate::{Caller, Error, Fs, Permissions, READ, Result};
 
 /// How many names a step deals with, and how many of them side by side.
 const STEP_NAMES: usize = 256;
@@ -76,8 +78,18 @@ pub enum Obstacle {
     OtherQuota,
     /// The directory for it does not exist.
     NoDirectory,
-    /// Its directory was private, and another user has made one in its place.
+    /// A directory that lets more users in has taken the place of its own.
     Usurped,
+    /// It is somebody else's, and has changed since or still has another name.
+    LivesOn,
+    /// It is immutable or append-only, and gets no further name.
+    Protected,
+    /// This directory had entries that the caller may not see.
+    Withheld,
+    /// It cannot be read, or a part of the trash cannot that may have had more.
+    Damaged,
+    /// A later save has the name, so nothing is missing.
+    Replaced,
 }
 
 /// A removed name, and its file.
@@ -103,6 +115,10 @@ pub struct TrashJob {
     finds: Option<Finds>,
     /// The next one is last.
     pending: Vec<Name>,
+    /// The files that it has brought back from having no name, and that have more records.
+    revived: RefCell<BTreeSet<FileId>>,
+    /// What has ended it. It is told after the events that came before.
+    failure: Option<Error>,
 }
 
 /// A path that is still to be dealt with.
@@ -120,6 +136,8 @@ pub(super) struct Visit {
     /// The directories whose records come next, and where those are restored.
     pub sources: Vec<FileId>,
     pub destination: Option<Destination>,
+    /// Further directories that have had the name, and why their records cannot follow.
+    pub barred: Vec<(FileId, Obstacle)>,
 }
 
 /// What all the work of one step needs.
@@ -128,6 +146,7 @@ pub(super) struct Step<'a> {
     pub fs: &'a Fs,
     pub caller: &'a dyn Caller,
     pub query: &'a TrashQuery,
+    pub revived: &'a RefCell<BTreeSet<FileId>>,
 }
 
 impl TrashQuery {
@@ -142,16 +161,32 @@ impl TrashJob {
     pub fn new(start: FileId, query: TrashQuery) -> Result<Self> {
         let other_path = if let TrashAction::RestoreTo(path) = &query.action { &path[..] } else { &[] };
         query.path.iter().chain(other_path).try_for_each(|name| check_name(name))?;
-        Ok(Self { start, query, finds: None, pending: Vec::new() })
+        Ok(Self {
+            start,
+            query,
+            finds: None,
+            pending: Vec::new(),
+            revived: RefCell::default(),
+            failure: None,
+        })
     }
 
     /// Does some more. After an error the job cannot go on, but a new one takes up what is left.
     pub async fn step(&mut self, fs: &Fs, caller: &dyn Caller) -> Result<Vec<TrashEvent>> {
-        let step = Step { fs, caller, query: &self.query };
-        let mut events = match &mut self.finds {
-            None => step.begin(self.start, self.finds.insert(Finds::default()), &mut self.pending).await?,
-            Some(finds) => step.go_on(finds, &mut self.pending).await?,
+        self.failure.clone().map_or(Ok(()), Err)?;
+        let (step, mut events) =
+            (Step { fs, caller, query: &self.query, revived: &self.revived }, Vec::new());
+        let outcome = match &mut self.finds {
+            None => {
+                step.begin(self.start, self.finds.insert(Finds::default()), &mut self.pending, &mut events)
+                    .await
+            }
+            Some(finds) => step.go_on(finds, &mut self.pending, &mut events).await,
         };
+        self.failure = outcome.clone().err();
+        if events.is_empty() {
+            outcome?;
+        }
         if self.query.action != TrashAction::List {
             fs.journal.durable(fs.journal.last()).await?;
         }
@@ -161,7 +196,7 @@ impl TrashJob {
 
     /// Whether it has told of its [`TrashEvent::End`].
     pub fn has_ended(&self) -> bool {
-        self.finds.is_some() && self.pending.is_empty()
+        self.finds.is_some() && self.pending.is_empty() && self.failure.is_none()
     }
 
     /// Takes all its steps.
@@ -180,21 +215,35 @@ impl Step<'_> {
         start: FileId,
         finds: &mut Finds,
         pending: &mut Vec<Name>,
-    ) -> Result<Vec<TrashEvent>> {
-        let Self { fs, caller, query } = self;
-        let versions = Search { fs, caller, finds }.run(start, query).await?;
+        events: &mut Vec<TrashEvent>,
+    ) -> Result<()> {
+        let Self { fs, caller, query, .. } = self;
+        let moved = self.moved_by_earlier_run(start).await?;
+        let mut versions = Search { fs, caller, finds }.run(start, query, moved).await?;
+        versions.live = versions.live.or(moved);
         if finds.trees.is_empty() {
-            return Ok(vec![TrashEvent::NoTrash]);
+            events.push(TrashEvent::NoTrash);
+            return Ok(());
         }
-        let (name, mut events) = (Name::new(Vec::new(), versions, None), Vec::new());
-        pending.extend(match query.action {
-            TrashAction::List => Some(name),
-            _ => self.make_way(start, name, finds, &mut events).await?,
-        });
-        Ok(events)
+        events.extend(finds.met_damage.then(|| TrashEvent::Left(Vec::new(), Obstacle::Damaged)));
+        let name = Name::new(Vec::new(), versions, None);
+        if query.action == TrashAction::List {
+            pending.push(name);
+            return Ok(());
+        }
+        match self.make_way(start, name, finds, events).await {
+            Ok(name) => pending.extend(name),
+            Err(error) => events.push(TrashEvent::Left(Vec::new(), Obstacle::behind(error)?)),
+        }
+        Ok(())
     }
 
-    async fn go_on(self, finds: &mut Finds, pending: &mut Vec<Name>) -> Result<Vec<TrashEvent>> {
+    async fn go_on(
+        self,
+        finds: &mut Finds,
+        pending: &mut Vec<Name>,
+        events: &mut Vec<TrashEvent>,
+    ) -> Result<()> {
         let names = pending.split_off(pending.len().saturating_sub(STEP_NAMES));
         let visit = async |name: &Name| match self.query.action {
             TrashAction::List => self.list(name).await,
@@ -202,24 +251,62 @@ impl Step<'_> {
         };
         // No call's future may be dropped half way, so a failure waits for the others.
         let visits: Vec<_> = stream::iter(&names).map(visit).buffered(WIDTH).collect().await;
-        let (mut search, mut events) = (Search { fs: self.fs, caller: self.caller, finds }, Vec::new());
+        let (mut search, mut outcome) = (Search { fs: self.fs, caller: self.caller, finds }, Ok(()));
         for (above, visit) in names.iter().zip(visits) {
-            let visit = visit?;
-            events.extend(visit.events);
-            for (name, versions) in search.entries(&visit.sources).await? {
-                let path = [&above.path[..], b"/", &name].concat();
-                pending.push(Name::new(path, versions, visit.destination.map(|it| (it, name))));
+            let followed = async { self.follow(&above.path, visit?, &mut search, pending, events).await };
+            match followed.await.map_err(Obstacle::behind) {
+                Ok(()) => {}
+                Err(Ok(obstacle)) => events.push(TrashEvent::Left(above.path.clone(), obstacle)),
+                Err(Err(error)) => outcome = outcome.and(Err(error)),
             }
         }
-        Ok(events)
+        outcome
+    }
+
+    /// Tells of the `visit` to `path`, and queues the names below that.
+    async fn follow(
+        self,
+        path: &[u8],
+        visit: Visit,
+        search: &mut Search<'_>,
+        pending: &mut Vec<Name>,
+        events: &mut Vec<TrashEvent>,
+    ) -> Result<()> {
+        events.extend(visit.events);
+        let barred = visit.barred.into_iter().filter(|(dir, _)| search.finds.has_entries(*dir));
+        let (mut obstacles, mut entries) = (BTreeSet::from_iter(barred.map(|(_, why)| why)), BTreeMap::new());
+        for dir in visit.sources {
+            // What others have removed from a directory that has stood all along is no part of his loss.
+            if search.add_entries(dir, &mut entries).await?
+                && self.query.action != TrashAction::List
+                && self
+                    .fs
+                    .last_attributes(dir)
+                    .await?
+                    .is_some_and(|it| it.links == 0 || it.has(Flag::Restored))
+            {
+                obstacles.insert(Obstacle::Withheld);
+            }
+        }
+        events.extend(obstacles.into_iter().map(|obstacle| TrashEvent::Left(path.to_vec(), obstacle)));
+        for (name, versions) in entries {
+            pending.push(Name::new(
+                [path, b"/", &name].concat(),
+                versions,
+                visit.destination.map(|it| (it, name)),
+            ));
+        }
+        Ok(())
     }
 
     async fn list(self, name: &Name) -> Result<Visit> {
         let mut visit = Visit { sources: Vec::from_iter(name.versions.live), ..Visit::default() };
         for record @ Record { removal, .. } in &name.versions.removed {
             visit.sources.extend(removal.file.is_directory().then_some(removal.file));
-            if let Some((fields, permissions)) = self.look_at(record, Mode::Shared).await?
+            if self.query.covers(removal.time)
+                && let Some((fields, permissions)) = self.look_at(record, Mode::Shared).await?
                 && permissions.check(self.caller, READ).is_ok()
+                && !self.has_lived_on(record, &fields, &permissions)
             {
                 visit.events.push(TrashEvent::Listed(TrashItem {
                     path: name.path.clone(),
@@ -237,19 +324,37 @@ impl Step<'_> {
         Ok(visit)
     }
 
-    /// The file of `record`, unless the query leaves that out, or the file has gone, or it has that name again.
+    /// The file of `record`, unless it has expired, or has that name again.
     pub async fn look_at(self, record: &Record, mode: Mode) -> Result<Option<(Inode, Permissions)>> {
         let removal = &record.removal;
-        if !self.query.covers(removal.time) {
-            return Ok(None);
-        }
         let found = self.fs.peek(removal.file, mode).await?;
+        if found.is_none()
+            && self
+                .fs
+                .records(record.bin, record.key..=record.key, 1)
+                .await?
+                .iter()
+                .any(|it| it.removal.file == removal.file)
+        {
+            return Err(self.fs.diagnose(removal.file).await);
+        }
         if found.as_ref().is_some_and(|(fields, _)| fields.links != 0) {
             let named =
-                unless_gone(self.fs.resolve(removal.dir, &removal.name).await)?.and_then(|(file, _)| file);
+                unless_deleted(self.fs.resolve(removal.dir, &removal.name).await)?.and_then(|(file, _)| file);
             return Ok(found.filter(|_| !removal.file.is_directory() && named != Some(removal.file)));
         }
         Ok(found)
+    }
+}
+
+impl Obstacle {
+    /// The one that an `error` stands for, if the job can go on with its other names.
+    fn behind(error: Error) -> Result<Self> {
+        match error {
+            Error::Denied => Ok(Self::Denied),
+            _ if error.is_damage() => Ok(Self::Damaged),
+            _ => Err(error),
+        }
     }
 }
 
@@ -279,6 +384,6 @@ impl TrashEvent {
     }
 }
 
-fn system_time(time: Time) -> SystemTime {
+pub(super) fn system_time(time: Time) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::new(time.seconds().clamp(0, 1 << 34) as u64, time.nanos())
 }

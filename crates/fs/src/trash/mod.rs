@@ -17,25 +17,30 @@
 //! **A bin's lock comes after all others,** and its holder waits for no other.
 
 mod bins;
+mod clocks;
 mod expiry;
 mod filing;
 mod job;
+mod keeping;
 mod note;
 mod openings;
 mod restore;
+mod room;
 mod search;
+mod share;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use allmend_env::Instant;
 use allmend_format::FileId;
-use allmend_format::trash::Stamp;
 use tokio::sync::Notify;
 
 pub use self::bins::TrashPlace;
-pub use self::expiry::TRASH_FULL_PERCENT;
 pub use self::job::{Obstacle, TrashAction, TrashEvent, TrashItem, TrashJob, TrashQuery};
+pub(crate) use self::keeping::Keeping;
+pub use self::room::TRASH_FULL_PERCENT;
+use crate::Error;
 
 /// What a node keeps in memory for the trash.
 #[derive(Default)]
@@ -43,15 +48,20 @@ pub(crate) struct Trash {
     /// The trash file and this slot's bin, once they are known. Neither is ever replaced.
     file: Cell<Option<FileId>>,
     own_bin: Cell<Option<FileId>>,
-    /// That of the last record which this node has filed.
-    last_stamp: Cell<Stamp>,
+    /// Why that bin did not take the last note. Nothing that it would have to keep is removed meanwhile.
+    bin_damage: RefCell<Option<Error>>,
+    clocks: clocks::Clocks,
+    vacated: keeping::Vacated,
     /// The files that may have notes to be filed.
     unfiled: RefCell<Vec<FileId>>,
     noted: Notify,
     /// How many blocks of expired files some sweep is about to free, and when the last of them expired.
     being_freed: Cell<Option<(u64, Instant)>>,
-    /// How many records all jobs together have in memory.
-    records_in_jobs: Rc<Cell<usize>>,
+    /// When all bins were last found empty, unless a record has been seen since.
+    found_empty_at: Cell<Option<Instant>>,
+    /// How many blocks a full thin disk was last given, and when. It is locked while the disk is given more.
+    last_portion: tokio::sync::Mutex<Option<(u64, Instant)>>,
+    memory: Rc<share::Memory>,
     /// When the log was last told that the trash is emptied early.
     warned_at: Cell<Option<Instant>>,
     /// Signalled when the superblock has changed, and may now say that there is a trash.

@@ -1,38 +1,26 @@
 //! Noting a name in the transaction that takes it away, or prepares to.
 //!
-//! A note nearly always fits in the inode's own block. If it needs space that the volume lacks, it is left out: the trash
-//! never makes a removal fail.
+//! A note nearly always fits in the inode's own block. If it needs space that even an empty trash cannot give, it is left
+//! out: a full volume never makes a removal fail.
 
 use std::ops::ControlFlow;
 
 use allmend_env as env;
 use allmend_format::FileId;
-use allmend_format::inode::{Flag, Inode};
+use allmend_format::inode::Flag;
 use allmend_format::item::DirEntry;
 use allmend_format::quota::QuotaId;
 use allmend_format::trash::{NOTES, Removal};
 
+use super::Keeping;
 use crate::inode::txn::{Edit, Fate};
-use crate::inode::{Exclusive, age, now};
+use crate::inode::{Exclusive, now};
 use crate::{Caller, Error, Fs, Result};
 
 impl Fs {
-    /// The tree whose trash gets a name of `file` that is removed now.
-    fn trash_for(&self, file: FileId, fields: &Inode) -> Option<QuotaId> {
-        if !self.superblock.features.may_have_trash() {
-            return None;
-        }
-        let table = self.quotas.table();
-        // A young directory may be on the path of an old file. If it has had an owner, it was not told of those.
-        let own = (table.trash_around(fields.handed_down()))
-            .filter(|(_, policy)| age(fields.born) >= policy.min_age() || fields.has(Flag::Described));
-        let of_entries = || table.trash_around(fields.trash_below.get().filter(|_| file.is_directory()));
-        own.or_else(of_entries).map(|(tree, _)| tree)
-    }
-
-    /// Must come before [`Fs::note_for_trash`], since a buffer's reservation is made for the tree as it was.
+    /// Must come before a change of the notes of `file`, since a buffer's reservation is made for the tree as it was.
     pub(crate) async fn before_noting(&self, file: &Exclusive) {
-        if file.has_unwritten() && self.trash_for(file.id, &file.fields()).is_some() {
+        if file.has_unwritten() {
             // A failure is counted in the inode, and is the writer's to hear of.
             _ = self.write_back(file).await;
         }
@@ -44,11 +32,12 @@ impl Fs {
         file: &Exclusive,
         edit: &mut Edit<'_>,
         (dir, name): (FileId, &[u8]),
+        keeping: Keeping,
         caller: &dyn Caller,
     ) -> Result<Option<QuotaId>> {
         let fields = file.fields();
-        let Some(tree) = self.trash_for(file.id, &fields) else { return Ok(None) };
-        if file.has_unwritten() || self.is_out_of_space() || edit.space.is_without_extras() {
+        let Some(tree) = keeping.tree else { return Ok(None) };
+        if file.has_unwritten() || self.has_no_room_for_trash() || edit.space.is_without_extras() {
             return Ok(None);
         }
         let is_last = file.id.is_directory() || fields.links <= 1;
@@ -62,6 +51,9 @@ impl Fs {
             blocks: if is_last { fields.blocks.get().saturating_add(1) } else { 0 },
             name: name.to_vec(),
         };
+        if !file.id.is_directory() {
+            edit.fields().remember_state(note.time);
+        }
         Box::pin(edit.add_note(&note)).await?;
         self.have_filed(file.id);
         Ok(Some(tree))

@@ -4,6 +4,7 @@
 //! *opened* like that, and its permissions speak only for the removals below it that came later.
 
 use std::collections::BTreeSet;
+use std::time::{Duration, SystemTime};
 
 use allmend_format::FileId;
 use allmend_format::inode::Time;
@@ -11,6 +12,7 @@ use allmend_format::trash::Record;
 use allmend_locks::Mode;
 use bytes::Bytes;
 
+use super::job::system_time;
 use super::search::Search;
 use crate::inode::now;
 use crate::inode::txn::Edit;
@@ -31,6 +33,7 @@ impl Permissions {
 impl Edit<'_> {
     /// Must follow any change of a directory's `old` permissions.
     pub async fn note_opening(&mut self, old: &Permissions) -> Result<()> {
+        self.fields().forget_revival();
         let acl = self.tree.xattr(acl::ACCESS).await?.map(Bytes::from);
         if Permissions::new(self.fields(), acl).admits_more_than(old) {
             self.fields().opened = now();
@@ -42,6 +45,7 @@ impl Edit<'_> {
     pub fn move_into(&mut self, parent: FileId, time: Time) {
         if std::mem::replace(&mut self.fields().parent, parent) != parent {
             self.fields().opened = time;
+            self.fields().forget_revival();
         }
     }
 }
@@ -60,9 +64,9 @@ impl Search<'_> {
             if removal.remover != uid {
                 let (_, opened) = match way {
                     Some(known @ (dir, _)) if dir == removal.dir => known,
-                    _ => *way.insert((removal.dir, fs.last_opening(removal.dir).await?)),
+                    _ => *way.insert((removal.dir, fs.last_opening(removal.dir, uid).await?)),
                 };
-                if removal.time < opened
+                if system_time(removal.time) < opened
                     && fs.peek(removal.file, Mode::Shared).await?.is_none_or(|(_, it)| it.uid != uid)
                 {
                     continue;
@@ -75,13 +79,20 @@ impl Search<'_> {
 }
 
 impl Fs {
-    /// When `dir`, or any directory above it, was last opened.
-    async fn last_opening(&self, mut dir: FileId) -> Result<Time> {
-        let (mut last, mut passed) = (Time::new(0, 0), BTreeSet::new());
+    /// When `dir`, or any directory above it, was last opened to the user `uid`. A move by his own restore has opened
+    /// nothing to him: up to then, the way by which he had come counts.
+    pub(super) async fn last_opening(&self, mut dir: FileId, uid: u32) -> Result<SystemTime> {
+        let (mut last, mut moved, mut passed) = (SystemTime::UNIX_EPOCH, Time::default(), BTreeSet::new());
         while passed.insert(dir)
             && let Some(fields) = self.last_attributes(dir).await?
         {
-            (last, dir) = (last.max(fields.opened), fields.parent);
+            if fields.opened > moved {
+                let ms =
+                    fields.revival().filter(|it| it.restorer == uid).map_or(0, |it| it.unopened_ms.get());
+                last = last.max(system_time(fields.opened) - Duration::from_millis(ms.into()));
+                moved = if ms == 0 { moved } else { fields.opened };
+            }
+            dir = fields.parent;
         }
         Ok(last)
     }

@@ -3,41 +3,45 @@
 //! The caller must have been able to read a file, and must be able to add names to the directory that gets it. A directory that
 //! has just come back is refilled whatever its mode, but only to undo its own removal. Or whoever may `rmdir` an empty
 //! directory could bring back all that its owner had taken out of it.
+//!
+//! The node trusts nothing that the command has checked. Whatever stays behind at a vacant name is told.
 
+use std::cell::Cell;
+
+use allmend_env as env;
 use allmend_format::FileId;
-use allmend_format::inode::FileKind;
-use allmend_format::trash::Record;
+use allmend_format::inode::{FileFlags, FileKind, Inode, Time};
+use allmend_format::trash::{Record, Revival};
 use allmend_locks::Mode;
 
 use super::job::{Name, Obstacle, Step, TrashAction, TrashEvent, Visit};
 use super::search::Finds;
-use crate::admin::unless_gone;
+use crate::admin::unless_deleted;
 use crate::inode::Exclusive;
 use crate::inode::tree::Tree;
+use crate::names::Terms;
 use crate::xattr::CAPABILITIES;
-use crate::{EXECUTE, Error, READ, Result, WRITE};
+use crate::{EXECUTE, Error, Permissions, READ, Result, WRITE};
 
 /// A directory that gets names back.
 #[derive(Clone, Copy)]
 pub(super) struct Destination {
     dir: FileId,
-    /// Who had removed it, if this job has restored it.
-    remover: Option<u32>,
+    /// Who had removed it, and the `mtime` that it has got back, if this job has restored it.
+    restored: Option<(u32, Time)>,
+    /// Whether the caller has named it as the new place.
+    is_chosen: bool,
 }
 
 impl Destination {
     fn existing(dir: FileId) -> Self {
-        Self { dir, remover: None }
-    }
-
-    fn restored(record: &Record) -> Self {
-        Self { dir: record.removal.file, remover: Some(record.removal.remover) }
+        Self { dir, restored: None, is_chosen: false }
     }
 }
 
 /// How a try at one record has ended.
 enum Outcome {
-    Restored,
+    Restored(Destination),
     Left(Obstacle),
     /// It has expired, or somebody else has restored it.
     Gone,
@@ -77,8 +81,8 @@ impl Step<'_> {
         for (parent, record) in parents.iter().zip(way.into_iter().rev()) {
             let obstacle = match (self.occupant(at, parent).await?, record) {
                 (None, Some(record)) => match self.put_back(record, at, parent, EXECUTE).await? {
-                    Outcome::Restored => {
-                        at = Destination::restored(record);
+                    Outcome::Restored(dir) => {
+                        at = dir;
                         continue;
                     }
                     Outcome::Left(obstacle) if obstacle != Obstacle::Exists => obstacle,
@@ -96,69 +100,127 @@ impl Step<'_> {
             }
             at = Destination::existing(dir);
         }
+        at.is_chosen = self.query.action != TrashAction::Restore;
         name.place = Some((at, last.clone()));
         Ok(Some(name))
+    }
+
+    /// The directory at the new path, if an earlier run of this very restore has put it there.
+    pub async fn moved_by_earlier_run(self, mut dir: FileId) -> Result<Option<FileId>> {
+        let TrashAction::RestoreTo(path) = &self.query.action else { return Ok(None) };
+        for name in path {
+            dir = match self.occupant(Destination::existing(dir), name).await {
+                Ok(Some(next)) if next.is_directory() => next,
+                Ok(_) | Err(Error::Denied) => return Ok(None),
+                Err(error) => return Err(error),
+            };
+        }
+        Ok(self.is_from_earlier_run(dir).await?.then_some(dir))
+    }
+
+    /// What tells the directories of this restore, in any of its runs, from those of others. One `is_at_new_path`.
+    fn signature(self, is_at_new_path: bool) -> Vec<Vec<u8>> {
+        let has_period = self.query.since.or(self.query.before).is_some();
+        let rest = [self.caller.uid().to_le_bytes().to_vec(), vec![is_at_new_path.into(), has_period.into()]];
+        [&self.query.path[..], &rest].concat()
+    }
+
+    async fn is_from_earlier_run(self, dir: FileId) -> Result<bool> {
+        let revival = self.fs.last_attributes(dir).await?.and_then(|fields| fields.revival());
+        Ok(revival.is_some_and(|it| it.is_of(&self.signature(true))))
     }
 
     /// Puts back the latest version of `name`, if that is vacant.
     pub async fn restore(self, Name { path, versions, place }: &Name) -> Result<Visit> {
         let Some((at, name)) = place else {
-            return self.merge(versions.live.ok_or(Error::Stale)?, None).await;
+            return self.merge(Destination::existing(versions.live.ok_or(Error::Stale)?), &[]).await;
         };
-        let left =
-            |obstacle| Visit { events: vec![TrashEvent::Left(path.clone(), obstacle)], ..Visit::default() };
-        let may_merge = self.query.action == TrashAction::Restore || !path.is_empty();
+        let left = |obstacle| Some(TrashEvent::Left(path.clone(), obstacle));
         let latest = self.latest(&versions.removed).await?;
-        let mut occupant = self.occupant(*at, name).await?;
+        let (mut occupant, mut restored) = (self.occupant(*at, name).await?, None);
         if let (None, Some((record, true))) = (occupant, latest) {
-            let (file, kind) = (record.removal.file, record.removal.kind);
             match self.put_back(record, *at, name, READ).await? {
-                Outcome::Restored => {
-                    return Ok(Visit {
-                        events: vec![TrashEvent::Restored(path.clone(), kind)],
-                        sources: Vec::from_iter(file.is_directory().then_some(file)),
-                        destination: Some(Destination::restored(record)),
-                    });
-                }
+                Outcome::Restored(it) => (occupant, restored) = (Some(it.dir), Some(it)),
                 Outcome::Left(Obstacle::Exists) | Outcome::Gone => {
                     occupant = self.occupant(*at, name).await?
                 }
-                Outcome::Left(obstacle) => return Ok(left(obstacle)),
+                Outcome::Left(why) => {
+                    return Ok(Visit { events: Vec::from_iter(left(why)), ..Visit::default() });
+                }
             }
         }
-        Ok(match (occupant, latest) {
-            (Some(dir), _) if dir.is_directory() && may_merge => {
-                let removed = latest.map(|(record, _)| record.removal.file);
-                let obstacle = match removed {
-                    Some(file) if !file.is_directory() => Obstacle::Exists,
-                    _ if self.is_usurped(removed, dir).await? => Obstacle::Usurped,
-                    _ => return self.merge(dir, removed).await,
-                };
-                Visit { events: left(obstacle).events, ..self.merge(dir, None).await? }
+        let dir = match occupant.filter(|file| file.is_directory()) {
+            Some(dir) if restored.is_some() || !at.is_chosen || self.is_from_earlier_run(dir).await? => {
+                Some(restored.unwrap_or(Destination::existing(dir)))
+            }
+            _ => None,
+        };
+        let event = match (occupant, latest) {
+            (_, None) => None,
+            (_, Some((record, _))) if restored.is_some() => {
+                Some(TrashEvent::Restored(path.clone(), record.removal.kind))
+            }
+            (_, Some((record, _))) if dir.is_some() && record.removal.file.is_directory() => None,
+            (Some(file), _) if !path.is_empty() && self.is_later_save(file).await? => {
+                left(Obstacle::Replaced)
             }
             (_, Some((_, false))) => left(Obstacle::Unreadable),
             (Some(file), Some((record, _))) if file != record.removal.file => left(Obstacle::Exists),
-            _ => Visit::default(),
-        })
+            _ => None,
+        };
+        let removed = versions.removed.iter().map(|record| record.removal.file);
+        let others = Vec::from_iter(removed.filter(|file| file.is_directory() && Some(*file) != occupant));
+        let mut visit = match dir {
+            Some(dir) => self.merge(dir, &others).await?,
+            None if matches!(event, Some(TrashEvent::Left(..))) => Visit::default(),
+            None => Visit {
+                barred: others.iter().map(|dir| (*dir, Obstacle::Exists)).collect(),
+                ..Visit::default()
+            },
+        };
+        let stays = versions.live.filter(|live| Some(*live) != occupant && restored.is_some());
+        visit.barred.extend(stays.map(|live| (live, Obstacle::Exists)));
+        visit.events.extend(event);
+        Ok(visit)
     }
 
-    /// Goes on in `dir`, which exists. If it has been made in the place of a `removed` one, it gets that one's entries too.
-    async fn merge(self, dir: FileId, removed: Option<FileId>) -> Result<Visit> {
-        let mut sources = vec![dir];
-        // To run a restore again must not mix an older tree into the one that has come back.
-        if removed.is_some() && !self.fs.was_restored(dir).await? {
-            sources.extend(removed);
+    /// Goes on in a directory that exists. It also gets the entries of the `removed` ones that have had its name.
+    async fn merge(self, into: Destination, removed: &[FileId]) -> Result<Visit> {
+        let mut visit = Visit { sources: vec![into.dir], destination: Some(into), ..Visit::default() };
+        for &dir in removed {
+            match self.is_usurped(Some(dir), into.dir).await? {
+                true => visit.barred.push((dir, Obstacle::Usurped)),
+                false => visit.sources.push(dir),
+            }
         }
-        Ok(Visit { events: Vec::new(), sources, destination: Some(Destination::existing(dir)) })
+        Ok(visit)
     }
 
-    /// Whether `dir` is a third user's, in the place of a `removed` directory that may have kept him out.
+    /// Whether `dir` may let somebody in whom the `removed` one in its place kept out. Its owner does not tell who has put
+    /// it there.
     async fn is_usurped(self, removed: Option<FileId>, dir: FileId) -> Result<bool> {
         let Some(removed) = removed else { return Ok(false) };
         let both = self.fs.last_permissions(removed).await?.zip(self.fs.last_permissions(dir).await?);
-        Ok(both.is_some_and(|(old, new)| {
-            ![0, old.uid, self.caller.uid()].contains(&new.uid) && new.admits_more_than(&old)
-        }))
+        Ok(both.is_some_and(|(old, new)| new.admits_more_than(&old)))
+    }
+
+    async fn is_later_save(self, file: FileId) -> Result<bool> {
+        Ok(!file.is_directory()
+            && self.fs.last_attributes(file).await?.is_some_and(|it| !it.inherited_age().is_zero()))
+    }
+
+    /// Whether the name of `record` would give the caller more than it did when it was removed: later bytes, or a way to a
+    /// file that is still in use, in a place that he may be kept out of. Its remover only undoes his own work by that.
+    pub fn has_lived_on(
+        self,
+        Record { removal, .. }: &Record,
+        fields: &Inode,
+        permissions: &Permissions,
+    ) -> bool {
+        let is_in_use = fields.links != 0 && !self.revived.borrow().contains(&removal.file);
+        !removal.file.is_directory()
+            && (!fields.is_as_removed(removal.time) || is_in_use && self.caller.uid() != removal.remover)
+            && permissions.check_owner(self.caller).is_err()
     }
 
     /// The first of `records` that is still of use, and whether the caller could have read its file.
@@ -171,60 +233,107 @@ impl Step<'_> {
         Ok(None)
     }
 
+    /// What has `name`, if the caller may look.
     async fn occupant(self, at: Destination, name: &[u8]) -> Result<Option<FileId>> {
-        Ok(unless_gone(self.fs.resolve(at.dir, name).await)?.and_then(|(file, _)| file))
+        let look = async {
+            self.fs.permissions(at.dir).await?.check(self.caller, EXECUTE)?;
+            self.fs.resolve(at.dir, name).await
+        };
+        Ok(unless_deleted(look.await)?.and_then(|(file, _)| file))
     }
 
     /// Restores `record` as `name`, if the caller has these `rights` to its file.
     async fn put_back(self, record: &Record, at: Destination, name: &[u8], rights: u32) -> Result<Outcome> {
-        let Self { fs, caller, .. } = self;
-        // Otherwise a user could take another's file into a directory of his own, and out of its owner's reach.
-        let is_move = at.dir != record.removal.dir || name != record.removal.name;
-        let source = if is_move { fs.last_permissions(record.removal.dir).await? } else { None };
-        let check = async |file: &Exclusive, dir: &Exclusive| {
-            let permissions = file.permissions(fs).await?;
-            permissions.check(caller, rights)?;
-            if is_move {
-                source
-                    .as_ref()
-                    .ok_or(Error::Denied)?
-                    .check_removal(caller, &permissions)
-                    .or(Err(Error::Denied))?;
-            }
-            if at.dir != record.removal.dir && file.id.is_directory() {
-                permissions.check(caller, WRITE).or(Err(Error::Denied))?;
-            }
-            let around = dir.permissions(fs).await?;
-            let refills = at.remover.is_some_and(|remover| {
-                [remover, caller.uid()].contains(&record.removal.remover)
-                    || around.check_owner(caller).is_ok()
-            });
-            if is_move || !refills {
-                around.check_change(caller).or(Err(Error::Denied))?;
-            }
-            // Such a file may have been removed in order to take its privileges away.
-            let is_privileged = match file.kind() {
-                FileKind::Regular => {
-                    permissions.mode & (libc::S_ISUID | libc::S_ISGID) != 0
-                        || Tree::of(fs, file).xattr(CAPABILITIES).await?.is_some()
-                }
-                kind => matches!(kind, FileKind::CharDevice | FileKind::BlockDevice),
-            };
-            if is_privileged && caller.uid() != record.removal.remover {
-                permissions.check_owner(caller)
-            } else {
-                Ok(())
+        let (Self { fs, caller, query, .. }, removal) = (self, &record.removal);
+        let is_move = at.dir != removal.dir || name != removal.name;
+        let source =
+            if is_move { Some(fs.last_permissions(removal.dir).await?.ok_or(Error::Denied)?) } else { None };
+        let mut revival = Revival::new(removal.remover, caller.uid(), &self.signature(at.is_chosen));
+        if at.dir != removal.dir && removal.file.is_directory() {
+            let opened = fs.last_opening(removal.file, caller.uid()).await?;
+            let ms = env::wall_clock().duration_since(opened).unwrap_or_default().as_millis();
+            revival.unopened_ms = u32::try_from(ms).unwrap_or(u32::MAX).into();
+        }
+        let dir_modified = match at.restored {
+            Some((_, modified)) => Some(modified),
+            None => {
+                let is_ours = |it: Revival| [true, false].iter().any(|top| it.is_of(&self.signature(*top)));
+                fs.last_attributes(at.dir)
+                    .await?
+                    .filter(|it| it.revival().is_some_and(is_ours))
+                    .map(|it| it.modified)
             }
         };
-        Ok(match fs.relink(record, (at.dir, name), check).await {
-            Ok(()) => Outcome::Restored,
+        let terms = Terms {
+            revival,
+            dir_modified,
+            is_in_place: at.dir == removal.dir || query.action == TrashAction::Restore,
+        };
+        let obstacle = Cell::new(None);
+        let check = async |file: &Exclusive, dir: &Exclusive| {
+            file.permissions(fs).await?.check(caller, rights)?;
+            obstacle.set(self.obstacle(record, (file, source.as_ref()), (dir, at)).await?);
+            if obstacle.get().is_none() && file.fields().links == 0 && file.fields().records > 1 {
+                self.revived.borrow_mut().insert(file.id);
+            }
+            obstacle.get().map_or(Ok(()), |_| Err(Error::Denied))
+        };
+        Ok(match fs.relink(record, (at.dir, name), terms, check).await {
+            Ok(modified) => Outcome::Restored(Destination {
+                restored: Some((removal.remover, modified)),
+                ..Destination::existing(removal.file)
+            }),
             Err(Error::Stale) => Outcome::Gone,
             Err(Error::Exists) => Outcome::Left(Obstacle::Exists),
-            Err(Error::Denied) => Outcome::Left(Obstacle::Denied),
-            Err(Error::NotPermitted) => Outcome::Left(Obstacle::Privileged),
+            Err(Error::Denied) => Outcome::Left(obstacle.get().unwrap_or(Obstacle::Denied)),
             Err(Error::OtherQuota) => Outcome::Left(Obstacle::OtherQuota),
             Err(Error::NotFound) => Outcome::Left(Obstacle::NoDirectory),
             Err(error) => return Err(error),
         })
+    }
+
+    /// What keeps the caller from giving the locked `file` of `record` a name in the locked `dir`. If that is a move, it
+    /// comes with the permissions of its `source`.
+    async fn obstacle(
+        self,
+        record: &Record,
+        (file, source): (&Exclusive, Option<&Permissions>),
+        (dir, at): (&Exclusive, Destination),
+    ) -> Result<Option<Obstacle>> {
+        let (Self { fs, caller, .. }, removal) = (self, &record.removal);
+        let (permissions, around) = (file.permissions(fs).await?, dir.permissions(fs).await?);
+        let earlier_run = dir.fields().revival().filter(|it| it.restorer == caller.uid());
+        let remover = at.restored.map(|(remover, _)| remover).or(earlier_run.map(|it| it.remover.get()));
+        let refills = remover.is_some_and(|remover| {
+            [remover, caller.uid()].contains(&removal.remover) || around.check_owner(caller).is_ok()
+        });
+        let may_add = around.check_change(caller).is_ok()
+            || refills && source.is_none() && !around.flags.contains(FileFlags::IMMUTABLE);
+        // Otherwise a user could take another's file into a directory of his own, and out of its owner's reach.
+        let may_move = source.is_none_or(|source| source.check_removal(caller, &permissions).is_ok())
+            && (at.dir == removal.dir || !file.id.is_directory() || permissions.check(caller, WRITE).is_ok());
+        // Such a file may have been removed in order to take its privileges away.
+        let is_privileged = match file.kind() {
+            FileKind::Regular => {
+                permissions.mode & (libc::S_ISUID | libc::S_ISGID) != 0
+                    || Tree::of(fs, file).xattr(CAPABILITIES).await?.is_some()
+            }
+            kind => matches!(kind, FileKind::CharDevice | FileKind::BlockDevice),
+        };
+        let is_anothers = || caller.uid() != removal.remover && permissions.check_owner(caller).is_err();
+        let obstacles = [
+            (
+                file.fields().links != 0 && permissions.flags.intersects(FileFlags::PROTECTING),
+                Obstacle::Protected,
+            ),
+            (!may_add || !may_move, Obstacle::Denied),
+            (
+                !at.is_chosen && source.is_some_and(|source| around.admits_more_than(source)),
+                Obstacle::Usurped,
+            ),
+            (self.has_lived_on(record, &file.fields(), &permissions), Obstacle::LivesOn),
+            (is_privileged && is_anothers(), Obstacle::Privileged),
+        ];
+        Ok(obstacles.into_iter().find_map(|(applies, obstacle)| applies.then_some(obstacle)))
     }
 }

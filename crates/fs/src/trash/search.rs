@@ -2,26 +2,24 @@
 //!
 //! A record names its directory by id, so its path is wherever that directory is now, or was when it was removed in turn.
 //! Several directories may have had one path, one after another, and all are searched. The bins are read twice: for the
-//! removed directories, which are all remembered, and then for the records that turn out to lie below the path.
+//! removed directories on the path, and then for the records that turn out to lie below the path.
 
-use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
-use std::rc::Rc;
 
 use allmend_format::FileId;
-use allmend_format::inode::{Flag, Inode};
+use allmend_format::inode::Inode;
 use allmend_format::item::NAME_BYTES_MAX;
 use allmend_format::quota::QuotaId;
-use allmend_format::trash::{Record, Stamp};
+use allmend_format::trash::{Record, Removal, Stamp};
 use allmend_locks::Mode;
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 
-use super::bins::unless_damaged;
-use crate::admin::unless_gone;
+use super::share::Share;
+use crate::admin::unless_deleted;
 use crate::silent::restart_if_void;
 use crate::{
-    Caller, Capability, EXECUTE, Error, Fs, Listed, Lock, Permissions, READ, Result, TrashQuery, interrupt,
+    Caller, Capability, EXECUTE, Fs, Listed, Lock, Permissions, READ, Result, TrashQuery, interrupt,
 };
 
 /// How many records are read at a time, and how many directories are looked at side by side.
@@ -31,30 +29,8 @@ const WIDTH: usize = 32;
 /// Their pages take about 25 MiB.
 const BINS_AT_ONCE: usize = 128;
 
-/// How many records a node's jobs may have in memory together. Any user can start one, and each takes about 200 bytes.
-const RECORDS_IN_JOBS_MAX: usize = 4_000_000;
-
-/// One job's part of that.
-#[derive(Default)]
-struct Share {
-    records: usize,
-    of_node: Rc<Cell<usize>>,
-}
-
-impl Share {
-    fn add_one(&mut self, fs: &Fs) -> Result<()> {
-        self.of_node = fs.trash.records_in_jobs.clone();
-        self.records += 1;
-        self.of_node.update(|all| all + 1);
-        if self.of_node.get() > RECORDS_IN_JOBS_MAX { Err(Error::TooLarge) } else { Ok(()) }
-    }
-}
-
-impl Drop for Share {
-    fn drop(&mut self) {
-        self.of_node.update(|all| all - self.records);
-    }
-}
+/// For so many removed directories the records tell where they were. Further ones are looked at if the need arises.
+const PLACES_MAX: usize = 500_000;
 
 /// All that has had one path.
 #[derive(Default)]
@@ -69,8 +45,8 @@ pub(super) struct Versions {
 enum Whereabouts {
     In(FileId),
     RemovedFrom(FileId),
-    /// It has been removed since the search began.
-    Unsettled,
+    /// It cannot be read.
+    Damaged,
     /// It has been freed, so the records in it have no path.
     Gone,
 }
@@ -80,13 +56,53 @@ enum Whereabouts {
 pub(super) struct Finds {
     /// The trees that have a trash and reach the path or lie below it, with their tops.
     pub trees: BTreeMap<QuotaId, FileId>,
+    /// Those that may lie on the path.
     pub removed_dirs: BTreeMap<FileId, Record>,
     whereabouts: BTreeMap<FileId, Whereabouts>,
     is_below: BTreeMap<FileId, bool>,
     /// By directory: its records, and its subdirectories that lead to more.
     records: BTreeMap<FileId, Vec<Record>>,
     live_dirs: BTreeMap<FileId, BTreeSet<FileId>>,
-    share: Share,
+    /// Whether something could not be read, so that records may be missing.
+    pub met_damage: bool,
+    _share: Option<Share>,
+}
+
+impl Finds {
+    /// Whether anything has been found in `dir` or below it, and is still to be told.
+    pub fn has_entries(&self, dir: FileId) -> bool {
+        self.records.contains_key(&dir) || self.live_dirs.contains_key(&dir)
+    }
+
+    /// Damage must not keep the rest of the trash from being used.
+    fn or_if_damaged<T>(&mut self, outcome: Result<T>, instead: T) -> Result<T> {
+        let is_damage = outcome.as_ref().is_err_and(|error| error.is_damage());
+        self.met_damage |= is_damage;
+        if is_damage { Ok(instead) } else { outcome }
+    }
+
+    /// Drops the directories outside the period of `query` that lead to nothing within it, here and among the `first`.
+    fn keep_to_period(&mut self, query: &TrashQuery, first: &mut Vec<Record>) {
+        let mut leading = BTreeSet::new();
+        for record in self.records.values().flatten().filter(|it| query.covers(it.removal.time)) {
+            let mut dir = record.removal.dir;
+            while leading.insert(dir)
+                && let Some(Whereabouts::In(parent) | Whereabouts::RemovedFrom(parent)) =
+                    self.whereabouts.get(&dir)
+            {
+                dir = *parent;
+            }
+        }
+        for records in self.records.values_mut().chain([first]) {
+            records.retain(|it| query.covers(it.removal.time) || leading.contains(&it.removal.file));
+        }
+        self.records.retain(|_, records| !records.is_empty());
+    }
+
+    /// Where a `file` of `tree` is shown whose directory is gone.
+    fn top_for(&self, fs: &Fs, file: FileId, tree: QuotaId) -> FileId {
+        self.trees.get(&tree).copied().filter(|top| *top != file).unwrap_or(fs.root())
+    }
 }
 
 /// A search on behalf of one caller.
@@ -97,23 +113,37 @@ pub(super) struct Search<'a> {
 }
 
 impl Search<'_> {
-    /// Finds what has had the path of `query` below `start`, as far as the caller could have got there.
-    pub async fn run(&mut self, start: FileId, query: &TrashQuery) -> Result<Versions> {
+    /// Finds what has had the path of `query` below `start`, as far as the caller could have got there. An earlier run
+    /// may have `moved` that directory elsewhere.
+    pub async fn run(
+        &mut self,
+        start: FileId,
+        query: &TrashQuery,
+        moved: Option<FileId>,
+    ) -> Result<Versions> {
         let path = &query.path;
         self.choose_trees(start, path).await?;
         if self.finds.trees.is_empty() {
             return Ok(Versions::default());
         }
         self.fs.settle_trash().await?;
-        let remember = async |search: &mut Self, page: Vec<Record>| {
-            for record in page.into_iter().filter(|record| record.removal.file.is_directory()) {
-                search.finds.share.add_one(search.fs)?;
+        let memory = &self.fs.trash.memory;
+        let (_turn, mut share) = (memory.searches.acquire().await, Share::new(memory, self.caller.uid()));
+        let remember = async |search: &mut Self, mut page: Vec<Record>| {
+            page.retain(|record| record.removal.file.is_directory());
+            if search.finds.whereabouts.len() < PLACES_MAX {
+                let places =
+                    page.iter().map(|it| (it.removal.file, Whereabouts::RemovedFrom(it.removal.dir)));
+                search.finds.whereabouts.extend(places);
+            }
+            page.retain(|it| path.contains(&it.removal.name) || path.contains(&stray_name(&it.removal)));
+            for record in search.with_paths(page).await? {
+                share.add(1)?;
                 search.finds.removed_dirs.insert(record.removal.file, record);
             }
             Ok(())
         };
         self.read_bins(remember).await?;
-        self.place_removed_directories().await?;
 
         let (mut holders, mut ends) = (Vec::new(), vec![start]);
         for name in path {
@@ -125,7 +155,7 @@ impl Search<'_> {
                 }
             }
         }
-        self.finds.is_below.extend(ends.iter().map(|dir| (*dir, true)));
+        self.finds.is_below.extend(ends.iter().chain(&moved).map(|dir| (*dir, true)));
         let live = ends.into_iter().find(|dir| !self.finds.removed_dirs.contains_key(dir));
         let mut versions = Versions { live, removed: Vec::new() };
         let sort = async |search: &mut Self, mut page: Vec<Record>| {
@@ -133,42 +163,52 @@ impl Search<'_> {
             for record in search.with_paths(page).await? {
                 let dir = record.removal.dir;
                 if holders.contains(&dir) && path.last() == Some(&record.removal.name) {
-                    search.finds.share.add_one(search.fs)?;
+                    share.add(1)?;
                     versions.removed.push(record);
-                } else if search.lies_below(dir).await? {
-                    search.finds.share.add_one(search.fs)?;
+                } else if search.lies_below(dir, record.removal.tree).await? {
+                    share.add(1)?;
                     search.finds.records.entry(dir).or_default().push(record);
                 }
             }
             Ok(())
         };
         self.read_bins(sort).await?;
+        self.finds.keep_to_period(query, &mut versions.removed);
+        (self.finds.whereabouts, self.finds.is_below) = Default::default();
+        self.finds._share = Some(share);
         Ok(Versions { live, removed: self.without_secrets(versions.removed).await? })
     }
 
-    /// By name, what has been found in those of `dirs` that the caller could have listed. Each is told once.
-    pub async fn entries(&mut self, dirs: &[FileId]) -> Result<BTreeMap<Vec<u8>, Versions>> {
-        let mut entries = BTreeMap::<_, Versions>::new();
-        for &dir in dirs {
-            let records = self.finds.records.remove(&dir).unwrap_or_default();
-            let mut live = self.finds.live_dirs.remove(&dir).unwrap_or_default();
-            if records.is_empty() && live.is_empty() || !self.may(dir, READ | EXECUTE).await? {
-                continue;
-            }
-            for record in self.without_secrets(records).await? {
-                entries.entry(record.removal.name.clone()).or_default().removed.push(record);
-            }
-            if !live.is_empty() {
-                let take = |listed: Listed<'_>| {
-                    if !matches!(listed.name, b"." | b"..") && live.remove(&listed.file) {
-                        entries.entry(listed.name.to_vec()).or_default().live = Some(listed.file);
-                    }
-                    !live.is_empty()
-                };
-                unless_gone(self.fs.list(dir, 0, take).await)?;
-            }
+    /// Adds to `entries` what has been found in `dir`, as far as the caller could have listed it. Each is told once.
+    /// Returns whether any is kept from him.
+    pub async fn add_entries(
+        &mut self,
+        dir: FileId,
+        entries: &mut BTreeMap<Vec<u8>, Versions>,
+    ) -> Result<bool> {
+        if !self.finds.has_entries(dir) {
+            return Ok(false);
         }
-        Ok(entries)
+        let records = self.finds.records.remove(&dir).unwrap_or_default();
+        let mut live = self.finds.live_dirs.remove(&dir).unwrap_or_default();
+        if !self.may(dir, READ | EXECUTE).await? {
+            return Ok(true);
+        }
+        let (count, shown) = (records.len(), self.without_secrets(records).await?);
+        let withholds = shown.len() < count;
+        for record in shown {
+            entries.entry(record.removal.name.clone()).or_default().removed.push(record);
+        }
+        if !live.is_empty() {
+            let take = |listed: Listed<'_>| {
+                if !matches!(listed.name, b"." | b"..") && live.remove(&listed.file) {
+                    entries.entry(listed.name.to_vec()).or_default().live = Some(listed.file);
+                }
+                !live.is_empty()
+            };
+            unless_deleted(self.fs.list(dir, 0, take).await)?;
+        }
+        Ok(withholds)
     }
 
     /// Leaves out the trees that are known to lie elsewhere.
@@ -185,16 +225,23 @@ impl Search<'_> {
             }
         }
         let table = fs.read_quotas().await?;
-        let around =
-            Vec::from_iter(table.around(fs.fields(deepest).await?.handed_down()).map(|quota| quota.id));
+        let fields = fs.fields(deepest).await?;
+        // A restore may have taken the directory out of the tree that has its records.
+        let around = table.around(fields.handed_down()).map(|quota| quota.id).chain(fields.trash_below.get());
+        let around = Vec::from_iter(around);
         self.finds.is_below.insert(deepest, is_whole);
         for quota in table.quotas.values().filter(|quota| quota.trash.is_some()) {
             let is_live = matches!(self.locate(quota.top).await?, Whereabouts::In(_));
             let is_kept = !is_live && self.locate(quota.top).await? != Whereabouts::Gone;
-            if around.contains(&quota.id) || is_kept || is_live && self.lies_below(quota.top).await? {
+            if around.contains(&quota.id)
+                || is_kept
+                || is_live && self.lies_below(quota.top, quota.id).await?
+            {
                 self.finds.trees.insert(quota.id, quota.top);
             }
         }
+        let lost = fs.trees_with_records().await?.into_iter().filter(|tree| !table.quotas.contains_key(tree));
+        self.finds.trees.extend(lost.map(|tree| (tree, fs.root())));
         *self.finds = Finds { trees: std::mem::take(&mut self.finds.trees), ..Finds::default() };
         Ok(())
     }
@@ -216,23 +263,9 @@ impl Search<'_> {
                 join_all(parts.iter().map(|(bin, keys)| fs.records(*bin, keys.clone(), PAGE_RECORDS))).await;
             for ((bin, keys), page) in parts.into_iter().zip(pages) {
                 interrupt::between_steps().await?;
-                let page = unless_damaged(page)?;
+                let page = self.finds.or_if_damaged(page, Vec::new())?;
                 unread.extend(page.get(PAGE_RECORDS - 1).map(|last| (bin, last.key + 1..=*keys.end())));
                 take(self, page).await?;
-            }
-        }
-        Ok(())
-    }
-
-    async fn place_removed_directories(&mut self) -> Result<()> {
-        let place = |record: &Record| (record.removal.file, Whereabouts::RemovedFrom(record.removal.dir));
-        let dirs = Vec::from_iter(std::mem::take(&mut self.finds.removed_dirs).into_values());
-        self.finds.whereabouts.extend(dirs.iter().map(place));
-        for page in dirs.chunks(PAGE_RECORDS) {
-            interrupt::between_steps().await?;
-            for record in self.with_paths(page.to_vec()).await? {
-                self.finds.whereabouts.extend([place(&record)]);
-                self.finds.removed_dirs.insert(record.removal.file, record);
             }
         }
         Ok(())
@@ -247,20 +280,15 @@ impl Search<'_> {
         let look = async |dir| (dir, fs.whereabouts(dir).await);
         for (dir, found) in stream::iter(unknown).map(look).buffer_unordered(WIDTH).collect::<Vec<_>>().await
         {
-            finds.whereabouts.insert(dir, found?);
+            let found = finds.or_if_damaged(found, Whereabouts::Damaged)?;
+            finds.whereabouts.insert(dir, found);
         }
         records.retain_mut(|Record { removal, .. }| {
             if finds.whereabouts[&removal.dir] != Whereabouts::Gone {
                 return true;
             }
-            removal.name.splice(..0, format!("#{}-", removal.dir).into_bytes());
-            removal.name.truncate(NAME_BYTES_MAX);
-            removal.dir = finds
-                .trees
-                .get(&removal.tree)
-                .copied()
-                .filter(|top| *top != removal.file)
-                .unwrap_or(fs.root());
+            removal.name = stray_name(removal);
+            removal.dir = finds.top_for(fs, removal.file, removal.tree);
             self.caller.is_capable(Capability::SysAdmin, 0, 0)
         });
         Ok(records)
@@ -268,14 +296,14 @@ impl Search<'_> {
 
     async fn directories_called(&mut self, dir: FileId, name: &[u8]) -> Result<Vec<FileId>> {
         interrupt::between_steps().await?;
-        let live = unless_gone(self.fs.resolve(dir, name).await)?.and_then(|(file, _)| file);
+        let live = unless_deleted(self.fs.resolve(dir, name).await)?.and_then(|(file, _)| file);
         let removed = self.finds.removed_dirs.values().map(|record| &record.removal);
         let removed = removed.filter(|it| it.dir == dir && it.name == name).map(|it| it.file);
         Ok(removed.chain(live.filter(|file| file.is_directory())).collect())
     }
 
-    /// Whether `dir` has the path or lies below it. If so, the way to it is remembered.
-    async fn lies_below(&mut self, mut dir: FileId) -> Result<bool> {
+    /// Whether `dir`, which has records of `tree`, has the path or lies below it. If so, the way to it is remembered.
+    async fn lies_below(&mut self, mut dir: FileId, tree: QuotaId) -> Result<bool> {
         let mut line = Vec::new();
         let is_below = loop {
             if let Some(known) = self.finds.is_below.get(&dir) {
@@ -287,6 +315,14 @@ impl Search<'_> {
             let (Whereabouts::In(parent) | Whereabouts::RemovedFrom(parent)) = whereabouts else {
                 break false;
             };
+            let is_stray = self.locate(parent).await? == Whereabouts::Gone
+                && self.caller.is_capable(Capability::SysAdmin, 0, 0);
+            // The top of the tree may itself lie below the stray.
+            let top = || {
+                Some(self.finds.top_for(self.fs, dir, tree))
+                    .filter(|top| line.iter().all(|(it, _)| it != top))
+            };
+            let parent = if is_stray { top().unwrap_or(self.fs.root()) } else { parent };
             line.push((std::mem::replace(&mut dir, parent), whereabouts));
         };
         for (dir, whereabouts) in line.into_iter().filter(|_| is_below) {
@@ -302,13 +338,18 @@ impl Search<'_> {
         if let Some(known) = self.finds.whereabouts.get(&dir) {
             return Ok(*known);
         }
-        let found = self.fs.whereabouts(dir).await?;
+        let found = self.finds.or_if_damaged(self.fs.whereabouts(dir).await, Whereabouts::Damaged)?;
         Ok(*self.finds.whereabouts.entry(dir).or_insert(found))
     }
 
     async fn may(&self, dir: FileId, rights: u32) -> Result<bool> {
         Ok(self.fs.last_permissions(dir).await?.is_some_and(|it| it.check(self.caller, rights).is_ok()))
     }
+}
+
+/// The name under which a `removal` is shown whose directory is gone.
+fn stray_name(removal: &Removal) -> Vec<u8> {
+    format!("#{}-", removal.dir).bytes().chain(removal.name.iter().copied()).take(NAME_BYTES_MAX).collect()
 }
 
 impl Fs {
@@ -319,12 +360,12 @@ impl Fs {
                 self.load_even_if_trashed(file, self.take_lock(Lock::File(file).key(), mode).await?).await?;
             Ok((locked.fields(), locked.permissions(self).await?))
         };
-        unless_gone(restart_if_void(look).await)
+        unless_deleted(restart_if_void(look).await)
     }
 
     /// The same for who may use `dir`. This leaves an owned directory's lock where it is.
     pub(super) async fn last_permissions(&self, dir: FileId) -> Result<Option<Permissions>> {
-        match unless_gone(self.permissions(dir).await)? {
+        match unless_deleted(self.permissions(dir).await)? {
             None => Ok(self.peek(dir, Mode::Shared).await?.map(|(_, permissions)| permissions)),
             found => Ok(found),
         }
@@ -332,7 +373,7 @@ impl Fs {
 
     /// The same for its attributes.
     pub(super) async fn last_attributes(&self, dir: FileId) -> Result<Option<Inode>> {
-        match unless_gone(self.fields(dir).await)? {
+        match unless_deleted(self.fields(dir).await)? {
             None => Ok(self.peek(dir, Mode::Shared).await?.map(|(fields, _)| fields)),
             found => Ok(found),
         }
@@ -343,18 +384,13 @@ impl Fs {
         Ok(self.superblock.features.may_have_trash() && self.whereabouts(dir).await? != Whereabouts::Gone)
     }
 
-    /// Whether `dir` has come back from the trash.
-    pub(super) async fn was_restored(&self, dir: FileId) -> Result<bool> {
-        Ok(unless_gone(self.fields(dir).await)?.is_some_and(|fields| fields.has(Flag::Restored)))
-    }
-
     async fn whereabouts(&self, dir: FileId) -> Result<Whereabouts> {
         if !self.could_be_directory(dir) {
             return Ok(Whereabouts::Gone);
         }
         Ok(match self.last_attributes(dir).await? {
             Some(fields) if fields.links != 0 => Whereabouts::In(fields.parent),
-            Some(fields) if fields.is_kept() => Whereabouts::Unsettled,
+            Some(fields) if fields.is_kept() => Whereabouts::RemovedFrom(fields.parent),
             _ => Whereabouts::Gone,
         })
     }

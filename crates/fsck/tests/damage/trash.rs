@@ -81,3 +81,61 @@ fn a_damaged_bin_or_trash_file_has_its_files_freed() {
     assert_eq!(restorable_after(UnlistedOrphan, |specimen, at| specimen.flip_bit(at.bin.offset() + 100)), 0);
     assert_eq!(restorable_after(Trash, |specimen, at| specimen.flip_bit(at.trash_file.offset() + 100)), 0);
 }
+
+#[test]
+fn a_damaged_quota_file_and_its_repair_delete_nothing_for_good() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let (fs, pause) = (specimen.mount().await.unwrap(), || allmend_env::sleep(Duration::from_secs(5)));
+        let (root, fifo) = (fs.root(), allmend_fs::NewFile::of(allmend_fs::FileKind::Fifo, 0));
+        fs.enable_trash(root, PolicyChange { keep_seconds: None, min_age_seconds: Some(0) }).await.unwrap();
+        pause().await;
+        for name in [b"kept", b"live"] {
+            fs.make(root, name, fifo).await.unwrap();
+        }
+        fs.unlink(root, b"kept").await.unwrap();
+        pause().await;
+        fs.unmount().await.unwrap();
+
+        let quota_file = specimen.block(specimen.inode("/")).inode().quota_file().unwrap();
+        specimen.flip_bit(quota_file.block().offset() + 100);
+        let fs = specimen.mount().await.unwrap();
+        assert!(fs.unlink(root, b"live").await.is_err());
+        fs.unmount().await.unwrap();
+
+        assert!(specimen.repair().await.unwrap().is_sound());
+        let fs = specimen.mount().await.unwrap();
+        fs.set_quota(root, Default::default()).await.unwrap();
+        pause().await;
+        let query = TrashQuery { path: Vec::new(), since: None, before: None, action: TrashAction::Restore };
+        TrashJob::new(root, query).unwrap().finish(&fs, &Root).await.unwrap();
+        assert!(fs.resolve(root, b"kept").await.unwrap().0.is_some());
+        fs.unmount().await.unwrap();
+        assert_clean(specimen).await;
+    });
+}
+
+#[test]
+fn a_tree_is_not_called_labelled_while_a_part_of_it_cannot_be_read() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let (fs, pause) = (specimen.mount().await.unwrap(), || allmend_env::sleep(Duration::from_secs(20)));
+        let new = |kind| allmend_fs::NewFile::of(kind, 0o755);
+        let shot = fs.make(fs.root(), b"unread", new(allmend_fs::FileKind::Directory)).await.unwrap().file;
+        fs.make(shot, b"scene", new(allmend_fs::FileKind::Fifo)).await.unwrap();
+        fs.unmount().await.unwrap();
+
+        specimen.flip_bit(shot.block().offset() + 100);
+        let fs = specimen.mount().await.unwrap();
+        let policy = PolicyChange { keep_seconds: None, min_age_seconds: Some(0) };
+        fs.enable_trash(fs.root(), policy).await.unwrap();
+        pause().await;
+        assert!(fs.report_quotas(fs.root()).await.unwrap().iter().any(|it| it.failure.is_some()));
+        specimen.flip_bit(shot.block().offset() + 100);
+        fs.enable_trash(fs.root(), policy).await.unwrap();
+        pause().await;
+        fs.unlink(shot, b"scene").await.unwrap();
+        let query = TrashQuery { path: Vec::new(), since: None, before: None, action: TrashAction::Restore };
+        TrashJob::new(shot, query).unwrap().finish(&fs, &Root).await.unwrap();
+        assert!(fs.resolve(shot, b"scene").await.unwrap().0.is_some());
+        fs.unmount().await.unwrap();
+    });
+}

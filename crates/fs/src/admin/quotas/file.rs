@@ -46,11 +46,15 @@ impl Fs {
             // A node that is leaving may still change files. The teller must wait until it has gone.
             let Some(_turn) = fs.background_turn() else { return std::future::pending().await };
             failpoint("fs.quota.before_learning").await;
-            fs.read_quotas().await.is_ok()
+            let has_read = fs.read_quotas().await.is_ok();
+            allmend_env::spawn(fs.clone().relabel_all_unnamed());
+            has_read
         });
         match self.read_quotas().await {
             Err(error) if error.is_damage() => {
-                tracing::error!("quotas are neither counted nor enforced on this node: {error}");
+                tracing::error!(
+                    "quotas are neither counted nor enforced on this node, and it removes nothing that a trash might keep: {error}"
+                );
                 Ok(())
             }
             read => read.map(drop),

@@ -7,6 +7,7 @@ mod file;
 mod relabel;
 mod report;
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,13 +19,16 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 pub(super) use self::file::WaitFor;
-pub(crate) use self::relabel::unless_gone;
+pub(crate) use self::relabel::unless_deleted;
 pub use self::report::{QuotaReport, Statfs};
 use crate::quota::{QuotaTable, Relabelling};
 use crate::{Error, Fs, Lock, Result};
 
 /// How soon a node looks again at a relabelling that another is doing, or that has failed.
 const RETRY: Duration = Duration::from_millis(200);
+
+/// The longest pause before it tries again what it could not read.
+const DAMAGE_RETRY_MAX: Duration = Duration::from_secs(600);
 
 /// How many tops are looked at side by side.
 const STATS_IN_FLIGHT: usize = 32;
@@ -78,9 +82,12 @@ impl Fs {
         let mut has_pruned = false;
         loop {
             let table = self.read_quotas().await?;
-            let mut quota = match (table.on(dir), table.vacant_id()) {
+            // A new quota must not be taken for the tree of records that a repair has left without one.
+            let taken =
+                if table.on(dir).is_none() { self.trees_with_records().await? } else { BTreeSet::new() };
+            let mut quota = match (table.on(dir), table.vacant_id(&taken)) {
                 (Some(quota), _) => *quota,
-                _ if table.walk().is_some() => return Err(Error::QuotaBusy),
+                _ if table.walk().is_some() => return Err(self.why_busy()),
                 (None, Some(id)) if id.page() < table.pages.len() => {
                     let outer = self.live_directory(dir).await?.quota.get();
                     Quota {
@@ -133,7 +140,7 @@ impl Fs {
             let mut quota = *table.on(dir).ok_or(Error::NoQuota)?;
             if !reduce(&mut quota)? {
                 if table.walk().is_some() {
-                    return Err(Error::QuotaBusy);
+                    return Err(self.why_busy());
                 }
                 quota.state = QuotaState::Removing;
             }
@@ -143,23 +150,32 @@ impl Fs {
         }
     }
 
+    /// Nobody is to wait for a walk that cannot end.
+    fn why_busy(&self) -> Error {
+        let failure = self.quotas.walk_failure.take();
+        failure.inspect(|_| self.quotas.has_work.notify_one()).unwrap_or(Error::QuotaBusy)
+    }
+
     async fn announce_quotas(&self) -> Result<()> {
         if self.quotas.table().walk().is_some() {
+            self.quotas.walk_failure.take();
             self.quotas.has_work.notify_one();
         }
         self.publish_quotas(WaitFor::Living).await
     }
 
-    /// Deletes the records of the quotas that have neither a tree nor a file any more, which frees their numbers.
+    /// Deletes the records of the quotas that have no tree, file or record any more, which frees their numbers.
     async fn prune_quotas(&self, table: &QuotaTable) -> Result<()> {
         let ids: Vec<_> = table.quotas.keys().copied().collect();
         let used = self.quotas.total_use(&ids).await?;
+        let with_records = self.trees_with_records().await?;
         let unused = table
             .quotas
             .values()
             .zip(used)
             .filter(|(_, (used, is_estimated))| used.files == 0 && !is_estimated)
-            .map(|(quota, _)| *quota);
+            .map(|(quota, _)| *quota)
+            .filter(|quota| !with_records.contains(&quota.id));
         for (quota, _) in self.look_at_tops(unused).await?.into_iter().filter(|(_, outer)| outer.is_none()) {
             if quota.state != QuotaState::Retired && self.may_come_back(quota.top).await? {
                 continue;
@@ -186,23 +202,34 @@ impl Fs {
     pub(crate) async fn tend_quotas(self: Rc<Self>) {
         let (cluster, mut was_asked) = (&self.cluster, false);
         let mut views = cluster.views();
+        let mut pause = RETRY;
         loop {
+            let mut has_failed = false;
             while self.superblock.features.may_have_quota_file() {
                 let is_first = views.borrow_and_update().active().next() == Some(cluster.me());
                 let Some(turn) = self.background_turn() else { return };
                 match self.tend_once(was_asked || is_first).await {
                     Ok(true) => break,
-                    Err(error) if error.is_damage() => break,
+                    Err(error) if error.is_damage() => {
+                        self.quotas.walk_failure.replace(Some(error));
+                        has_failed = true;
+                        break;
+                    }
                     Ok(false) => {}
                     Err(error) => tracing::debug!("tending the quotas: {error}"),
                 }
                 drop(turn);
                 env::sleep(RETRY).await;
             }
+            if !has_failed {
+                self.quotas.walk_failure.take();
+            }
+            pause = if has_failed { DAMAGE_RETRY_MAX.min(2 * pause) } else { RETRY };
             was_asked = tokio::select! {
                 biased;
                 () = self.quotas.has_work.notified() => true,
                 Ok(()) = views.changed() => false,
+                () = env::sleep(pause), if has_failed => was_asked,
             };
         }
     }
@@ -220,6 +247,7 @@ impl Fs {
             self.relabel_tree(walk).await?;
             failpoint("fs.quota.before_finishing").await;
             self.finish_walk(walk).await?;
+            env::spawn(self.strong().relabel_all_unnamed());
             self.publish_quotas(WaitFor::Living).await?;
         }
         Ok(true)

@@ -8,7 +8,7 @@ use allmend_format::trash::Policy;
 use allmend_format::{BLOCK_BYTES, FileId};
 use serde::{Deserialize, Serialize};
 
-use super::relabel::unless_gone;
+use super::relabel::unless_deleted;
 use crate::{Error, Fs, Listed, Result};
 
 /// A directory that lies deeper is given no path.
@@ -38,6 +38,9 @@ pub struct QuotaReport {
     /// Whether it is there only for that.
     #[serde(default)]
     pub is_only_for_trash: bool,
+    /// Why this node could not finish counting its files or handing them back. It tries again.
+    #[serde(default)]
+    pub failure: Option<String>,
 }
 
 impl QuotaReport {
@@ -99,7 +102,7 @@ impl Fs {
         let above = self.line_above(dir, &mut parents).await?.ok_or(Error::NotFound)?;
         let mut found: Vec<(&Quota, Option<Vec<FileId>>)> = Vec::new();
         for quota in table.quotas.values() {
-            let line = match self.top_of(quota).await? {
+            let line = match unless_gone(self.top_of(quota).await)?.flatten() {
                 Some(_) => self.line_above(quota.top, &mut parents).await?,
                 None => None,
             };
@@ -129,6 +132,13 @@ impl Fs {
                 is_estimated,
                 trash: quota.trash,
                 is_only_for_trash: quota.is_only_for_trash,
+                failure: self
+                    .quotas
+                    .walk_failure
+                    .borrow()
+                    .as_ref()
+                    .filter(|_| table.walk().is_some_and(|walk| walk.quota == quota.id))
+                    .map(Error::to_string),
             }
         };
         Ok(reports.map(report).collect())
@@ -167,6 +177,15 @@ impl Fs {
         })
     }
 
+    /// Whether the tree with `label` lies below `dir`.
+    pub(super) async fn lies_within(&self, label: Option<QuotaId>, dir: FileId) -> Result<bool> {
+        let table = self.quotas.table();
+        let Some(quota) = table.around(label).next().filter(|it| it.state == QuotaState::Active) else {
+            return Ok(false);
+        };
+        Ok(self.line_above(quota.top, &mut Parents::new()).await?.is_some_and(|line| line.contains(&dir)))
+    }
+
     /// `dir` and the directories above it, up to the root. `None` if it has been removed.
     async fn line_above(&self, dir: FileId, parents: &mut Parents) -> Result<Option<Vec<FileId>>> {
         let (mut line, mut at) = (vec![dir], dir);
@@ -199,4 +218,9 @@ impl Fs {
         }
         Ok(names)
     }
+}
+
+/// `None` for a file that has been deleted or is damaged. A report does without it.
+fn unless_gone<T>(outcome: Result<T>) -> Result<Option<T>> {
+    if outcome.as_ref().is_err_and(Error::is_damage) { Ok(None) } else { unless_deleted(outcome) }
 }

@@ -27,6 +27,7 @@ use crate::names::entries::Target;
 use crate::names::lookup::Find;
 use crate::names::remove::expect_removable;
 use crate::space::Reservation;
+use crate::trash::Keeping;
 use crate::{Caller, Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result};
 
 /// How long files stay locked while an owner is asked about their names.
@@ -59,6 +60,7 @@ impl<'a> Asker<'a> {
         let Self { fs, dir, .. } = *self;
         let mut edit = fs.new_inode(dir, &self.access.description, new, self.caller, self.space).await?;
         let file = edit.file();
+        edit.inherit_age(fs.age_of_vacant(dir, name));
         edit.prepare_link(dir, name);
         fs.commit([edit]).await?;
         let child = fs.newborn(file);
@@ -87,6 +89,7 @@ impl<'a> Asker<'a> {
         }
         let mut edit = Edit::new(fs, &child, self.space);
         edit.add_links(1, now())?;
+        edit.inherit_age(fs.age_of_vacant(self.dir, name));
         edit.prepare_link(self.dir, name);
         fs.commit([edit]).await?;
         let verdict = self.update(&[step(name, None, Some(&child))], Some(&child), None).await?;
@@ -99,8 +102,8 @@ impl<'a> Asker<'a> {
         if !self.confirm(name, &file).await {
             return Ok(None);
         }
-        self.check_replacement(&file, is_directory).await?;
-        self.fs.commit([self.prepare_removal(name, &file).await?]).await?;
+        let keeping = self.check_replacement(name, &file, is_directory).await?;
+        self.fs.commit([self.prepare_removal(name, &file, keeping).await?]).await?;
         let verdict = self.update(&[step(name, Some(&file), None)], None, Some(&file)).await?;
         Ok((verdict == Verdict::Done).then_some(file.id))
     }
@@ -114,9 +117,12 @@ impl<'a> Asker<'a> {
         }
         self.check_removal(&moved).await?;
         self.fs.quotas.check_rename(moved.id, &moved.fields(), [self.access.description.quota(); 2])?;
+        self.fs.before_leaving_name(&moved, (self.dir, from), self.access.description.quota()).await;
         if let Some(replaced) = &replaced {
-            self.check_replacement(replaced, moved.id.is_directory()).await?;
-            self.fs.commit([self.prepare_removal(to, replaced).await?]).await?;
+            let keeping = self.check_replacement(to, replaced, moved.id.is_directory()).await?;
+            let mut heir = Edit::new(self.fs, &moved, self.space);
+            heir.inherit_age(keeping.age);
+            self.fs.commit([self.prepare_removal(to, replaced, keeping).await?, heir]).await?;
         }
         let steps = [step(from, Some(&moved), None), step(to, replaced.as_ref(), Some(&moved))];
         let verdict = self.update(&steps, None, replaced.as_ref()).await;
@@ -128,6 +134,7 @@ impl<'a> Asker<'a> {
         }
         let mut edit = Edit::new(self.fs, &moved, self.space).owed();
         edit.fields().changed = now();
+        edit.inherit_age(self.fs.age_of_vacant(self.dir, to));
         self.fs.commit([edit]).await?;
         moved.names.add(self.dir, to);
         Ok(Some(Renamed { moved: moved.id, other: replaced.map(|replaced| replaced.id) }))
@@ -158,12 +165,14 @@ impl<'a> Asker<'a> {
         let Some((own, key)) = self.lock_own(own, from, Some(source), &moved).await? else { return Ok(None) };
         own.permissions(fs).await?.check_removal(self.caller, &moved.permissions(fs).await?)?;
         self.access.description.permissions.check_change(self.caller)?;
+        let mut keeping = Keeping { tree: None, age: fs.age_of_vacant(self.dir, to) };
         if let Some(replaced) = &replaced {
-            self.check_replacement(replaced, false).await?;
+            keeping = self.check_replacement(to, replaced, false).await?;
         }
         let mut edits = self.prepare_move(to, &moved, Edit::new(fs, &own, self.space), key)?;
+        edits[0].inherit_age(keeping.age);
         if let Some(replaced) = &replaced {
-            edits.push(self.prepare_removal(to, replaced).await?);
+            edits.push(self.prepare_removal(to, replaced, keeping).await?);
         }
         fs.commit(edits).await?;
         drop(own);
@@ -183,6 +192,7 @@ impl<'a> Asker<'a> {
         let Some((own, key)) = self.lock_own(own, to, None, &moved).await? else { return Ok(None) };
         self.check_removal(&moved).await?;
         own.permissions(fs).await?.check_change(self.caller)?;
+        fs.before_leaving_name(&moved, (self.dir, from), self.access.description.quota()).await;
         let mut edit = Edit::new(fs, &own, self.space);
         edit.set_entry(to, source, now()).await?;
         fs.commit(self.prepare_move(from, &moved, edit, key)?).await?;
@@ -240,6 +250,10 @@ impl<'a> Asker<'a> {
             };
             // The name of a directory that has been described rests on its access lock as well.
             if file.is_prepared() || file.fields().has(Flag::Described) || file.kind() != target.kind {
+                return Ok(None);
+            }
+            // A trash below may need this directory kept for its paths, which only the owner can note.
+            if file.fields().inner_quota.get().or(file.fields().trash_below.get()).is_some() {
                 return Ok(None);
             }
             // A file that is published by a rename must never be seen empty. And if the owner died, a buffer stuck
@@ -303,20 +317,25 @@ impl<'a> Asker<'a> {
     }
 
     /// Fails unless `file` may lose a link, to a caller that expects a directory or expects none.
-    async fn check_replacement(&self, file: &Exclusive, as_directory: bool) -> Result<()> {
+    async fn check_replacement(&self, name: &[u8], file: &Exclusive, as_directory: bool) -> Result<Keeping> {
         self.check_removal(file).await?;
         expect_removable(file, as_directory, self.caller)?;
-        self.fs.before_losing_name(file, self.caller).await
+        self.fs.before_losing_name(file, (self.dir, name), self.access.description.quota(), self.caller).await
     }
 
     /// Prepares the link of `name`, which `file` is about to lose.
-    async fn prepare_removal<'e>(&'e self, name: &[u8], file: &'e Exclusive) -> Result<Edit<'e>> {
+    async fn prepare_removal<'e>(
+        &'e self,
+        name: &[u8],
+        file: &'e Exclusive,
+        keeping: Keeping,
+    ) -> Result<Edit<'e>> {
         self.fs.orphans.expect(file.id);
         self.fs.directories.routes.note_removal(self.dir, file.id);
         let mut edit = Edit::new(self.fs, file, self.space);
         edit.prepare_link(self.dir, name);
         edit.remover = Some(self.caller.uid());
-        self.fs.note_for_trash(file, &mut edit, (self.dir, name), self.caller).await?;
+        self.fs.note_for_trash(file, &mut edit, (self.dir, name), keeping, self.caller).await?;
         Ok(edit)
     }
 

@@ -61,9 +61,14 @@ fn a_stopped_nodes_allowance_holds_nobody_up_and_bounds_the_overshoot() {
         work(&nodes[1], dirs[1], 1).await;
         nodes[0].host.pause();
         let began = allmend_env::now();
-        nodes[1].run(async move |fs| fill(fs, dirs[1], "late", 0).await).await;
+        let late = nodes[1].run(async move |fs| mkdir(fs, dirs[1], "late").await).await;
+        work(&nodes[1], late, LIMIT - 504).await;
         assert!(began.elapsed() < Duration::from_millis(1500), "it took {:?}", began.elapsed());
+        // Only the refusal waits for the silent node.
+        let beyond = nodes[1].run(async move |fs| fill(fs, late, "beyond", 0).await);
+        sleep(Duration::from_millis(200)).await;
         nodes[0].host.resume();
+        beyond.await;
         let used =
             nodes[0].run(async move |fs| (fill(fs, dirs[0], "last", 0).await, count_below(fs, top).await).1);
         let used = used.await as u64;

@@ -2,6 +2,8 @@
 
 mod allowances;
 mod crowds;
+mod estimates;
+mod labels;
 mod limits;
 mod relabelling;
 

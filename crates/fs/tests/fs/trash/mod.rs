@@ -1,9 +1,12 @@
 //! The trash. The `fsck` that ends every test also holds the records against the inodes.
 
 mod crashes;
+mod keeping;
+mod omissions;
 mod restoring;
 mod rights;
 mod space;
+mod strangers;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -112,6 +115,22 @@ async fn describe(fs: &Fs, top: FileId) -> BTreeMap<String, String> {
         }
     }
     all
+}
+
+/// The directories that a later restore has `refilled` must have another time, and all else must be the same.
+fn assert_same_but_for_times(
+    mut after: BTreeMap<String, String>,
+    mut before: BTreeMap<String, String>,
+    refilled: &[&str],
+) {
+    for path in refilled {
+        let [new, old] = [&mut after, &mut before].map(|tree| {
+            let text = tree.get_mut(*path).unwrap();
+            String::from_iter(text.drain(text.find('{').unwrap()..text.find('}').unwrap()))
+        });
+        assert_ne!(new, old, "{path}");
+    }
+    assert_eq!(after, before);
 }
 
 /// Like `rm -rf`, which others may be running too.

@@ -72,22 +72,25 @@ fn one_file_brings_back_only_the_directories_above_it_and_the_rest_can_follow() 
         assert_eq!(restore(fs, "show/shot/dir0/fifo").await, 1);
         assert_eq!(describe(fs, fs.root()).await.len(), 4);
         restore(fs, "show").await;
-        assert_eq!(describe(fs, fs.root()).await, before);
+        assert_same_but_for_times(describe(fs, fs.root()).await, before, &["/show/shot", "/show/shot/dir0"]);
     });
 }
 
 #[test]
-fn a_directory_that_was_made_again_gets_the_entries_of_the_last_one_only() {
+fn a_directory_that_was_made_again_gets_the_entries_of_all_before_it() {
     in_show(async |fs, top| {
         for file in ["first", "second"] {
             put(fs, mkdir(fs, top, "shot").await, file, b"x").await.unwrap();
             remove_tree(fs, top, "shot").await;
         }
-        assert_eq!([restore(fs, "show/shot").await, restore(fs, "show/shot").await], [2, 0]);
+        assert_eq!([restore(fs, "show/shot").await, restore(fs, "show/shot").await], [3, 0]);
         remove_tree(fs, top, "shot").await;
         mkdir(fs, top, "shot").await;
         restore(fs, "show/shot").await;
-        assert_eq!(Vec::from_iter(describe(fs, top).await.into_keys()), ["/shot", "/shot/second"]);
+        assert_eq!(
+            Vec::from_iter(describe(fs, top).await.into_keys()),
+            ["/shot", "/shot/first", "/shot/second"]
+        );
     });
 }
 

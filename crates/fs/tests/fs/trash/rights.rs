@@ -5,11 +5,11 @@ use allmend_fs::{Rename, User};
 use super::restoring::in_show;
 use super::*;
 
-const ANN: User = User { uid: 10, gid: 10 };
-const BOB: User = User { uid: 11, gid: 11 };
+pub const ANN: User = User { uid: 10, gid: 10 };
+pub const BOB: User = User { uid: 11, gid: 11 };
 
 /// Makes a file, or a directory if `name` is in capitals, that belongs to Ann.
-async fn anns(fs: &Fs, dir: FileId, name: &str, permissions: u32) -> FileId {
+pub async fn anns(fs: &Fs, dir: FileId, name: &str, permissions: u32) -> FileId {
     let kind = if name == name.to_uppercase() { FileKind::Directory } else { FileKind::Regular };
     fs.make(dir, name.as_bytes(), NewFile { uid: ANN.uid, gid: ANN.gid, ..NewFile::of(kind, permissions) })
         .await
@@ -51,7 +51,7 @@ fn a_stranger_lists_and_restores_only_what_was_open_to_him() {
         );
         assert_eq!(Vec::from_iter(describe(fs, open).await.into_keys()), ["/SHOT", "/SHOT/plain"]);
         assert_eq!(obstacles(run(fs, &ANN, "show/OPEN", TrashAction::Restore).await), []);
-        assert_eq!(describe(fs, open).await, before);
+        assert_same_but_for_times(describe(fs, open).await, before, &["/SHOT"]);
     });
 }
 

@@ -6,6 +6,12 @@ use futures::future::join_all;
 use super::restoring::in_show;
 use super::*;
 
+/// Makes a file that leaves the volume 99.5% full.
+async fn nearly_fill(fs: &Fs, dir: FileId, name: &str) {
+    let usage = fs.statfs().await.unwrap();
+    put(fs, dir, name, &vec![1; (usage.free_blocks - usage.blocks / 200) as usize * 4096]).await.unwrap();
+}
+
 #[test]
 fn the_trash_counts_against_no_quota_and_a_restore_does() {
     in_show(async |fs, top| {
@@ -69,9 +75,9 @@ fn the_oldest_trash_gives_way_first_though_its_node_has_left() {
             put(fs, fs.root(), "cache", &vec![1; 85 * MIB as usize]).await.unwrap();
             sleep(SWEPT).await;
             assert_eq!(listed(fs, &Root, "show").await, ["/new"]);
-            put(fs, fs.root(), "more", &vec![1; 45 * MIB as usize]).await.unwrap();
+            nearly_fill(fs, fs.root(), "more").await;
             sleep(SWEPT).await;
-            assert!(listed(fs, &Root, "show").await.is_empty(), "the volume is over 85% full");
+            assert!(listed(fs, &Root, "show").await.is_empty(), "the volume is over 99% full");
         });
         write.await;
     });
@@ -116,7 +122,7 @@ fn a_thin_disk_gets_its_room_from_the_trash_before_it_refuses_a_write() {
 #[test]
 fn no_more_gives_way_than_is_needed_though_its_space_is_slow_to_come() {
     in_show(async |fs, top| {
-        put(fs, top, "huge", &vec![1; 210 * MIB as usize]).await.unwrap();
+        nearly_fill(fs, top, "huge").await;
         put(fs, top, "precious", b"x").await.unwrap();
         for name in ["huge", "precious"] {
             fs.unlink(top, name.as_bytes()).await.unwrap();

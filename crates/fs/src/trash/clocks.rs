@@ -1,0 +1,129 @@
+//! How old a file or a record is. Clocks may show any time, so **no two are ever compared.**
+//!
+//! A file's birth was stamped by its creator, so that node is asked what time it is. A record is stamped by its bin's
+//! own clock, which is stored in the bin. It advances only by time that some node has seen pass since it was last stored,
+//! so it may lag, and never leaps while the bin has a record.
+
+use std::cell::{Cell, RefCell};
+use std::time::{Duration, SystemTime};
+
+use allmend_cluster::Standing;
+use allmend_env::{self as env, Instant};
+use allmend_format::inode::{Inode, Time};
+use allmend_format::item::CONTENT;
+use allmend_format::trash::Stamp;
+use allmend_format::{FileId, NodeId, Protocols, Slot};
+use rustc_hash::FxHashMap;
+
+use super::job::system_time;
+use crate::inode::now;
+use crate::inode::txn::Edit;
+use crate::peers::CLOCK;
+use crate::silent::restart_if_void;
+use crate::{Fs, Result};
+
+/// How long a removal waits for a creator's answer, and for how long the answer, or the lack of one, is used.
+const PATIENCE: Duration = Duration::from_millis(500);
+const ANSWER_LASTS: Duration = Duration::from_secs(10);
+
+/// A time of day, and when it was read.
+type Reading = (SystemTime, Instant);
+
+#[derive(Default)]
+pub(super) struct Clocks {
+    /// Of this node's readings, the one that is furthest ahead.
+    own: Cell<Option<Reading>>,
+    others: RefCell<FxHashMap<Slot, Answer>>,
+    /// What each bin has stored, and when this node first saw that.
+    bins: RefCell<FxHashMap<FileId, (Stamp, Instant)>>,
+}
+
+#[derive(Clone, Copy)]
+struct Answer {
+    node: NodeId,
+    time: Option<SystemTime>,
+    asked: Instant,
+}
+
+impl Clocks {
+    /// This node's time of day, if its clock had never been set back.
+    pub fn own(&self) -> SystemTime {
+        let (present, ahead) = (env::wall_clock(), self.own.get().map(|(time, at)| time + at.elapsed()));
+        if ahead < Some(present) {
+            self.own.set(Some((present, env::now())));
+        }
+        ahead.map_or(present, |ahead| ahead.max(present))
+    }
+
+    /// What the clock of a locked `bin` shows.
+    fn of_bin(&self, bin: FileId, fields: &Inode) -> Stamp {
+        let Some(stored) = fields.bin_clock() else { return Stamp::at(now()) };
+        let mut bins = self.bins.borrow_mut();
+        let seen = bins.get(&bin).filter(|(known, _)| *known == stored).map_or(env::now(), |(_, seen)| *seen);
+        bins.insert(bin, (stored, seen));
+        stored.later_by(seen.elapsed())
+    }
+
+    /// Stores what the clock of `bin` shows, and returns that. An empty bin's is set to the time of day, by which the
+    /// records of different bins are put in order when space is short.
+    pub async fn wind(&self, bin: &mut Edit<'_>) -> Result<Stamp> {
+        let is_empty = bin.tree.first(CONTENT).await?.is_none();
+        let present = if is_empty { Stamp::at(now()) } else { self.of_bin(bin.file(), bin.fields()) };
+        // The others must see that it has been stored.
+        let present = if bin.fields().bin_clock() == Some(present) { present.next() } else { present };
+        bin.fields().set_bin_clock(present);
+        self.bins.borrow_mut().insert(bin.file(), (present, env::now()));
+        Ok(present)
+    }
+}
+
+impl Fs {
+    pub(super) fn serve_clock(&self) {
+        self.trash.clocks.own();
+        self.serve(CLOCK, async |fs, _, (): ()| fs.trash.clocks.own());
+    }
+
+    /// No less than the age of `file`, which was `born` then. `None` if its creator does not tell.
+    pub(super) async fn age_by_creator(&self, file: FileId, born: Time) -> Option<Duration> {
+        self.time_of(file.creator()?).await?.duration_since(system_time(born)).ok()
+    }
+
+    async fn time_of(&self, node: NodeId) -> Option<SystemTime> {
+        let clocks = &self.trash.clocks;
+        if node == self.cluster.me() {
+            return Some(clocks.own());
+        }
+        let known = clocks.others.borrow().get(&node.slot).copied();
+        let answer = match known.filter(|it| it.node == node && it.asked.elapsed() < ANSWER_LASTS) {
+            Some(answer) => answer,
+            None if self.cluster.view().standing(node) != Some(Standing::Active) => return None,
+            None => {
+                let (asked, ask) = (env::now(), self.ask_since(Protocols::CLOCKS, node, CLOCK, &()));
+                let answer = Answer { node, time: env::timeout(PATIENCE, ask).await.ok().flatten(), asked };
+                clocks.others.borrow_mut().insert(node.slot, answer);
+                answer
+            }
+        };
+        answer.time?.checked_add(answer.asked.elapsed())
+    }
+
+    /// What the clock of `bin` shows, and what it showed when it was last stored.
+    pub(super) async fn bin_clock(&self, bin: FileId) -> Result<(Stamp, Option<Stamp>)> {
+        restart_if_void(async || {
+            let locked = self.read_bin(bin).await?;
+            Ok((self.trash.clocks.of_bin(bin, &locked.fields()), locked.fields().bin_clock()))
+        })
+        .await
+    }
+
+    /// Stores the clock of `bin`, so that the time which this node has seen pass counts for the next.
+    pub(super) async fn store_bin_clock(&self, bin: FileId) -> Result<()> {
+        self.with_space(async |space| {
+            let locked = self.lock_bin(bin).await?;
+            let mut edit = Edit::new(self, &locked, space);
+            self.trash.clocks.wind(&mut edit).await?;
+            self.commit([edit]).await.map(drop)
+        })
+        .await
+    }
+}

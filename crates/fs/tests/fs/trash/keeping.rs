@@ -1,0 +1,160 @@
+//! Nothing is deleted for good before its time, and nothing comes back after it.
+
+use allmend_fs::Rename;
+
+use super::restoring::in_show;
+use super::*;
+
+#[test]
+fn the_directory_that_loses_a_name_decides_whether_it_is_kept() {
+    in_show(async |fs, _| {
+        let (kept, out) = (mkdir(fs, fs.root(), "kept").await, mkdir(fs, fs.root(), "out").await);
+        fs.link(put(fs, kept, "master", b"x").await.unwrap(), out, b"link").await.unwrap();
+        fs.set_quota(out, Default::default()).await.unwrap();
+        until_relabelled(fs).await;
+        enable(fs, kept, WEEK, 0).await;
+        fs.unlink(kept, b"master").await.unwrap();
+        assert_eq!(restore(fs, "kept").await, 1);
+    });
+}
+
+#[test]
+fn one_of_several_names_does_not_take_the_file_out_of_its_tree() {
+    in_show(async |fs, top| {
+        fs.link(put(fs, top, "master", b"x").await.unwrap(), top, b"link").await.unwrap();
+        let moved = fs.rename(top, b"link", fs.root(), b"link", Rename::Replace).await;
+        assert!(matches!(moved, Err(Error::OtherQuota)));
+    });
+}
+
+#[test]
+fn a_scene_that_is_saved_more_often_than_the_least_age_comes_back_as_last_saved() {
+    for way in ["rename", "backup", "unlink"] {
+        in_show(async move |fs, top| {
+            enable(fs, top, WEEK, 5).await;
+            put(fs, top, "scene", &[0]).await.unwrap();
+            for save in 1..=8 {
+                sleep(Duration::from_secs(1)).await;
+                match way {
+                    "backup" => _ = fs.rename(top, b"scene", top, b"scene~", Rename::Replace).await.unwrap(),
+                    "unlink" => _ = fs.unlink(top, b"scene").await.unwrap(),
+                    _ => {}
+                }
+                put(fs, top, if way == "rename" { "part" } else { "scene" }, &[save]).await.unwrap();
+                if way == "rename" {
+                    fs.rename(top, b"part", top, b"scene", Rename::Replace).await.unwrap();
+                }
+            }
+            sleep(Duration::from_secs(1)).await;
+            fs.unlink(top, b"scene").await.unwrap();
+            assert_eq!(restore(fs, "show/scene").await, 1, "{way}");
+            assert_eq!(contents(fs, find(fs, top, "scene").await.unwrap()).await, [8], "{way}");
+        });
+    }
+}
+
+#[test]
+fn a_files_age_does_not_depend_on_its_removers_clock() {
+    for skew in [-3600, -10, 5] {
+        on_volume(256 * MIB, async move |rig| {
+            let (maker, remover) = (rig.mount().await, rig.mount().await);
+            remover.host.step_wall_clock(skew);
+            let make = maker.run(async |fs| {
+                let top = show(fs, WEEK).await;
+                enable(fs, top, WEEK, 10).await;
+                put(fs, top, "old", b"x").await.unwrap();
+                sleep(2 * SWEPT).await;
+                put(fs, top, "young", b"x").await.unwrap();
+                top
+            });
+            let top = make.await;
+            let remove = remover.run(async move |fs| {
+                for name in ["old", "young"] {
+                    fs.unlink(top, name.as_bytes()).await.unwrap();
+                }
+                assert_eq!(listed(fs, &Root, "show").await, ["/old"], "{skew}");
+            });
+            remove.await;
+        });
+    }
+}
+
+#[test]
+fn a_record_lasts_its_time_whatever_the_clocks_show() {
+    const DAYS: i64 = 8 * 24 * 3600;
+    for skews in [[0, DAYS], [-DAYS, 0], [DAYS, 0]] {
+        on_volume(256 * MIB, async move |rig| {
+            let (remover, stayer) = (rig.mount().await, rig.mount().await);
+            remover.host.step_wall_clock(skews[0]);
+            stayer.host.step_wall_clock(skews[1]);
+            let remove = remover.run(async |fs| {
+                let top = show(fs, 30).await;
+                put(fs, top, "scene", b"x").await.unwrap();
+                fs.unlink(top, b"scene").await.unwrap();
+                sleep(2 * SWEPT).await;
+            });
+            remove.await;
+            rig.unmount(&remover).await;
+            for left in [1, 0] {
+                sleep(2 * SWEPT).await;
+                assert_eq!(
+                    stayer.run(async |fs| listed(fs, &Root, "show").await.len()).await,
+                    left,
+                    "{skews:?}"
+                );
+            }
+        });
+    }
+}
+
+#[test]
+fn what_disabling_has_deleted_does_not_come_back() {
+    in_show(async |fs, top| {
+        fs.set_quota(top, Default::default()).await.unwrap();
+        put(fs, top, "leak", b"x").await.unwrap();
+        fs.unlink(top, b"leak").await.unwrap();
+        fs.disable_trash(top).await.unwrap();
+        enable(fs, top, WEEK, 0).await;
+        assert_eq!(restore(fs, "show").await, 0);
+    });
+}
+
+#[test]
+fn a_volume_that_is_97_percent_full_has_a_trash() {
+    in_show(async |fs, top| {
+        put(fs, top, "scene", &noise(1, MIB)).await.unwrap();
+        let usage = fs.statfs().await.unwrap();
+        let blocks = usage.free_blocks - usage.blocks * 3 / 100;
+        put(fs, fs.root(), "filler", &vec![1; blocks as usize * 4096]).await.unwrap();
+        fs.unlink(top, b"scene").await.unwrap();
+        sleep(SWEPT).await;
+        assert_eq!(restore(fs, "show").await, 1);
+    });
+}
+
+#[test]
+fn a_thin_disk_takes_about_what_it_lacks_and_takes_the_oldest() {
+    on_volume(64 << 30, async |rig| {
+        let nodes = [rig.mount().await, rig.mount().await];
+        let fill = nodes[0].run(async |fs| {
+            let top = show(fs, WEEK).await;
+            put(fs, top, "newest", b"x").await.unwrap();
+            for _ in 0..100 {
+                put(fs, top, "frame", &vec![1; MIB as usize]).await.unwrap();
+                fs.unlink(top, b"frame").await.unwrap();
+            }
+            top
+        });
+        let top = fill.await;
+        sleep(SWEPT).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 8 * MIB);
+        let write = nodes[1].run(async move |fs| {
+            put(fs, fs.root(), "render", &vec![1; 16 * MIB as usize]).await.unwrap();
+            fs.unlink(top, b"newest").await.unwrap();
+            sleep(SWEPT).await;
+            let left = listed(fs, &Root, "show").await;
+            assert!(left.len() > 50 && left.contains(&"/newest".to_owned()), "{left:?}");
+        });
+        write.await;
+    });
+}

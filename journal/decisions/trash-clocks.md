@@ -1,0 +1,19 @@
+# The trash compares no two clocks before it deletes
+
+**The problem.** Clocks may show any time. A node that was 8 days ahead deleted a record that was seconds old, and one that was an hour behind kept nothing.
+
+| Option | Why not, or why |
+|---|---|
+| Go by the median of the members' clocks | The node with the wrong clock may be alone. |
+| Expire only what this node has watched for `--keep` | Nodes restart daily, and `--keep` is a week. |
+| One stored clock for the volume | Every tick would take a lock from all nodes. |
+| **A stored clock in each bin, advanced by monotonic time** | Chosen. A bin is tended by one node, which has its lock anyway. |
+| For `--min-age`, keep all that another node has made | Scratch files that pass between nodes would fill the trash. |
+| **For `--min-age`, ask the file's creator for the time** | Chosen. With no answer, the file is kept. |
+
+Only the chosen ones were built, and nothing was measured.
+
+**Cost.** A transaction a minute for each bin with records. Records outlast `--keep` by the time in which nobody has the volume mounted, and by up to a minute for each change of their tender.
+The removal of another node's young file asks that node once in ten seconds, and waits up to 0.5 s. The clocks lie in bytes that 0.2.0 ignores, so there is no feature flag.
+
+**What is left.** A bin of 0.2.0 gets its first reading from the time of day of its first new tender. The order of versions, the order in which bins give way to a full volume, and who may see what was removed before a directory was opened still go by times of day.
