@@ -79,6 +79,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [scrub](decisions/scrub.md): read with no lock, and again with one before reporting.
 - [quotas](decisions/quotas.md): a label in each inode, counters for each slot, and allowances.
 - [trash](decisions/trash.md): removed files stay where they are, and records keep them as names do.
+- [trash-clocks](decisions/trash-clocks.md): the trash compares no two clocks before it deletes.
 - [flags-and-overlays](decisions/flags-and-overlays.md): flags as part of the permissions, and two causes of `ESTALE` in an overlay.
 - [busiest-jobs](decisions/busiest-jobs.md): counting by process, only while somebody watches.
 - [salvage](decisions/salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.
@@ -141,6 +142,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [The long runs on `6c2263db`](checks/final-runs-6c2263db.md)
 - The checks of every promise, on [548bb41](checks/promise-check-548bb41.md), [adf6054](checks/promise-check-adf6054.md), [d7d919c](checks/promise-check-d7d919c.md), [ae9e43d](checks/promise-check-ae9e43d.md), [e2fdc14](checks/promise-check-e2fdc14.md), [19096e4](checks/promise-check-19096e4.md), [a984afa](checks/promise-check-a984afa.md), [ae50688](checks/promise-check-ae50688.md), [b1045b87](checks/promise-check-b1045b87.md), [4544d186](checks/promise-check-4544d186.md), [da52e03c](checks/promise-check-da52e03c.md) and [6c2263db](checks/promise-check-6c2263db.md).
 - [the trash, flags and overlays](checks/trash-flags-and-overlays.md): a second reading of the changed tests, and three rights that the trash gave to strangers.
+- [the trash's new rules](checks/trash-rules.md): a second reading of the changed tests, and the hints in a cluster of two releases.
 - [mounts and names](checks/mounts-and-names-after-4eb8f01.md): a second reading of the changed tests, and real mounts beside those of `4eb8f01`.
 - [bytes-at-the-kernels-edge](checks/bytes-at-the-kernels-edge.md): a second reader's verdicts on changed tests, and what real mounts then showed.
 - [arrays, fences and sectors](checks/arrays-after-4eb8f01.md): a second reading of the changed tests, and the new commands as an administrator uses them.
@@ -237,6 +239,28 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Every successor panicked over a descriptor that it was to discard](bugs/every-successor-panicked.md)
 - [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)
 - [For a minute after a fence, deleting made no room under a quota](bugs/a-quota-stayed-full-after-a-fence.md)
+- [A damaged quota file deleted for good](bugs/a-damaged-quota-file-deleted-for-good.md)
+- [A disabled trash came back](bugs/a-disabled-trash-came-back.md)
+- [A full volume had no trash](bugs/a-full-volume-had-no-trash.md)
+- [A hard link kept a file out of the trash](bugs/a-hard-link-kept-a-file-out-of-the-trash.md)
+- [A public directory got private files](bugs/a-public-directory-got-private-files.md)
+- [A read error left a subtree without its quota](bugs/a-read-error-left-a-subtree-without-its-quota.md)
+- [A restore ignored search rights](bugs/a-restore-ignored-search-rights.md)
+- [A restore left files out](bugs/a-restore-left-files-out.md)
+- [A restore linked an immutable file](bugs/a-restore-linked-an-immutable-file.md)
+- [A second restore kept the directory's time](bugs/a-second-restore-kept-the-directorys-time.md)
+- [A silent node lifted a limit](bugs/a-silent-node-lifted-a-limit.md)
+- [A thin disk emptied the trash](bugs/a-thin-disk-emptied-the-trash.md)
+- [A tmpfile missed its quota](bugs/a-tmpfile-missed-its-quota.md)
+- [A trash below a shared directory lost its path](bugs/a-trash-below-a-shared-directory-lost-its-path.md)
+- [A withdrawn link gave away a private file](bugs/a-withdrawn-link-gave-away-a-private-file.md)
+- [A wrong clock emptied the trash](bugs/a-wrong-clock-emptied-the-trash.md)
+- [An empty tree said EDQUOT](bugs/an-empty-tree-said-edquot.md)
+- [An interrupted restore was stuck](bugs/an-interrupted-restore-was-stuck.md)
+- [Frequent saves were never kept](bugs/frequent-saves-were-never-kept.md)
+- [Renames failed while a tree was counted](bugs/renames-failed-while-a-tree-was-counted.md)
+- [Small files were charged wrongly](bugs/small-files-were-charged-wrongly.md)
+- [Unrelated directories blocked restores](bugs/unrelated-directories-blocked-restores.md)
 - [A change showed on another node before it showed on its own](bugs/a-change-showed-elsewhere-before-at-home.md)
 - [A fenced node answered `statfs`](bugs/a-fenced-node-answered-statfs.md)
 - [A file handle was stale though its file existed](bugs/file-handles-do-not-last.md)

@@ -6,4 +6,4 @@
 
 **Fix.** Such a removal is forwarded to the owner.
 
-**Test.** None in the project yet.
+**Test.** `cargo nextest run --workspace a_shared_directory_above_a_trash`

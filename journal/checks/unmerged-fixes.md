@@ -6,7 +6,6 @@ These missed the freeze at `6586f03f`. They were recorded by `git merge -s ours`
 |---|---|---|
 | `c7713e51..676132cb` | `fsync` after a lost write; jobs that outlive a lost lock, write or `chmod`; a job in `mmap` that ends a mount; a fenced node's unlock; a read-only close | 23 of 24 reproducer cases no longer show; controls were not run. 1,956 of 1,960 tests passed: two lacked tools, and the last commit is for the other two, **untested**. The new tests were not seen to fail without the fixes. Three older tests changed and one went, and need a second reader. |
 | `6586f03f..5c2a39ad` | A copy into a dropped page fails the confirmation; an append that meets a fault; a ring's direct writes on old kernels | 37 tests, and no simulator. Never run on an old kernel. A loss stays silent across a takeover, past 32 MiB of later write-backs, before Linux 6.16, and for another node's `fsync` within 0.6 s. Five tests now accept an error in place of the bytes, and need a second reader. |
-| `5c2a39ad..33d22faf` | Rights in a restore, and files that the trash did not keep | 33 of 36 reproducer cases no longer show; controls were not run. **It gives bytes of the inode new meanings without a feature flag.** Seven changed tests need a second reader. |
 | `6586f03f..92e4454c` | Gateways that grant rights and confirm lost writes | No result was reported. |
 | `a38fd0ec` | A failed flush that is repeated without its write; errors that are retried for ever | Three tests were seen to fail first. 433 tests and both reproducers pass. Not run against LIO. |
 

@@ -14,6 +14,9 @@
 Only the chosen ones were built, and nothing was measured.
 
 **Cost.** A transaction a minute for each bin with records. Records outlast `--keep` by the time in which nobody has the volume mounted, and by up to a minute for each change of their tender.
-The removal of another node's young file asks that node once in ten seconds, and waits up to 0.5 s. The clocks lie in bytes that 0.2.0 ignores, so there is no feature flag.
+The removal of another node's young file asks that node once in ten seconds, and waits up to 0.5 s. The clocks lie in bytes that `c7713e51` ignores, so there is no feature flag.
+
+**A mistake.** The first build stamped records by the bin's clock. A review found that a node of `c7713e51` takes the stamp for a time of day, and would have deleted early by all the time
+for which the volume had been unmounted. Now the stamp keeps its meaning, and the clock makes up its lag when the older records have gone. Until then, newer ones may outlast `--keep` by that lag.
 
 **What is left.** A bin of 0.2.0 gets its first reading from the time of day of its first new tender. The order of versions, the order in which bins give way to a full volume, and who may see what was removed before a directory was opened still go by times of day.

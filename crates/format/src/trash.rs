@@ -5,6 +5,7 @@
 //!
 //! An inode counts the records that refer to it, as it counts its names, and is freed only when it has neither.
 
+mod clock;
 mod fields;
 
 use std::ops::RangeInclusive;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, KnownLayout, Unaligned};
 
+pub use self::clock::BinClock;
 pub use self::fields::Revival;
 use crate::inode::{FileKind, Time};
 use crate::item::{DirEntry, RECEIPTS};
@@ -127,7 +129,7 @@ pub fn decode_bin(value: &[u8]) -> Result<FileId, Damage> {
     bin.ok_or(Damage::Malformed("it lists an impossible bin"))
 }
 
-/// When a record was filed, by its bin's clock and in 65,536ths of a second. A record's key is its tree's number and then this, so each tree's
+/// When a record was filed, in 65,536ths of a second. A record's key is its tree's number and then this, so each tree's
 /// records lie in the order in which they expire.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stamp(u64);

@@ -1,11 +1,14 @@
 //! What the trash keeps in 16 bytes of each inode. Their meaning goes by the kind of file, and zeros always say "nothing".
+//!
+//! Only the root's and an [`EarlierTime`] belong to the feature `trash`. The rest are hints, which a node may ignore and leave
+//! outdated: that makes the trash keep more and hand out less.
 
 use std::time::Duration;
 
 use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, FromZeros, Immutable, IntoBytes, KnownLayout, Unaligned};
 
-use super::Stamp;
+use super::BinClock;
 use crate::FileId;
 use crate::inode::{Flag, Inode, Time};
 
@@ -126,14 +129,13 @@ impl Inode {
     }
 
     /// What a bin's clock showed when it was last stored, if it ever was.
-    pub fn bin_clock(&self) -> Option<Stamp> {
-        let [clock, _]: [U64; 2] = zerocopy::transmute!(self.for_trash);
-        (clock != 0).then(|| Stamp::in_key(clock.get()))
+    pub fn bin_clock(&self) -> Option<BinClock> {
+        Some(zerocopy::transmute!(self.for_trash)).filter(|_| self.for_trash != [0; 16])
     }
 
     /// Stores a bin's clock.
-    pub fn set_bin_clock(&mut self, clock: Stamp) {
-        self.for_trash = zerocopy::transmute!([clock.0, 0].map(U64::new));
+    pub fn set_bin_clock(&mut self, clock: BinClock) {
+        self.for_trash = zerocopy::transmute!(clock);
     }
 
     /// How old the name was that this file has taken over from another.

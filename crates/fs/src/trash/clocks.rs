@@ -1,8 +1,7 @@
 //! How old a file or a record is. Clocks may show any time, so **no two are ever compared.**
 //!
-//! A file's birth was stamped by its creator, so that node is asked what time it is. A record is stamped by its bin's
-//! own clock, which is stored in the bin. It advances only by time that some node has seen pass since it was last stored,
-//! so it may lag, and never leaps while the bin has a record.
+//! A file's birth was stamped by its creator, so that node is asked what time it is. A record expires by its bin's
+//! own clock, which is stored in the bin, and advances by the time that some node has seen pass since.
 
 use std::cell::{Cell, RefCell};
 use std::time::{Duration, SystemTime};
@@ -11,7 +10,7 @@ use allmend_cluster::Standing;
 use allmend_env::{self as env, Instant};
 use allmend_format::inode::{Inode, Time};
 use allmend_format::item::CONTENT;
-use allmend_format::trash::Stamp;
+use allmend_format::trash::{BinClock, Stamp};
 use allmend_format::{FileId, NodeId, Protocols, Slot};
 use rustc_hash::FxHashMap;
 
@@ -35,7 +34,7 @@ pub(super) struct Clocks {
     own: Cell<Option<Reading>>,
     others: RefCell<FxHashMap<Slot, Answer>>,
     /// What each bin has stored, and when this node first saw that.
-    bins: RefCell<FxHashMap<FileId, (Stamp, Instant)>>,
+    bins: RefCell<FxHashMap<FileId, (BinClock, Instant)>>,
 }
 
 #[derive(Clone, Copy)]
@@ -56,24 +55,34 @@ impl Clocks {
     }
 
     /// What the clock of a locked `bin` shows.
-    fn of_bin(&self, bin: FileId, fields: &Inode) -> Stamp {
-        let Some(stored) = fields.bin_clock() else { return Stamp::at(now()) };
+    fn of_bin(&self, bin: FileId, fields: &Inode) -> BinClock {
+        let Some(stored) = fields.bin_clock() else { return BinClock::at(Stamp::at(now())) };
         let mut bins = self.bins.borrow_mut();
         let seen = bins.get(&bin).filter(|(known, _)| *known == stored).map_or(env::now(), |(_, seen)| *seen);
         bins.insert(bin, (stored, seen));
         stored.later_by(seen.elapsed())
     }
 
-    /// Stores what the clock of `bin` shows, and returns that. An empty bin's is set to the time of day, by which the
-    /// records of different bins are put in order when space is short.
-    pub async fn wind(&self, bin: &mut Edit<'_>) -> Result<Stamp> {
-        let is_empty = bin.tree.first(CONTENT).await?.is_none();
-        let present = if is_empty { Stamp::at(now()) } else { self.of_bin(bin.file(), bin.fields()) };
+    /// Stores what the clock of `bin` shows, and returns the stamp for a record that is `filed` at that time of day.
+    /// An empty bin's is set to the time of day.
+    pub async fn wind(&self, bin: &mut Edit<'_>, filed: Stamp) -> Result<Stamp> {
+        let (mut firsts, mut from) = (Vec::new(), 0);
+        while let Some(key) = bin.tree.first(from..=*CONTENT.end()).await? {
+            firsts.push(Stamp::in_key(key));
+            from = Stamp::last_key_beside(key) + 1;
+        }
+        let mut clock = match firsts.into_iter().min() {
+            Some(oldest) => self.of_bin(bin.file(), bin.fields()).caught_up(oldest),
+            None => BinClock::at(Stamp::at(now())),
+        };
+        let stamp = clock.stamp(filed);
         // The others must see that it has been stored.
-        let present = if bin.fields().bin_clock() == Some(present) { present.next() } else { present };
-        bin.fields().set_bin_clock(present);
-        self.bins.borrow_mut().insert(bin.file(), (present, env::now()));
-        Ok(present)
+        if bin.fields().bin_clock() == Some(clock) {
+            clock = clock.later_by(Duration::from_micros(16));
+        }
+        bin.fields().set_bin_clock(clock);
+        self.bins.borrow_mut().insert(bin.file(), (clock, env::now()));
+        Ok(stamp)
     }
 }
 
@@ -111,7 +120,8 @@ impl Fs {
     pub(super) async fn bin_clock(&self, bin: FileId) -> Result<(Stamp, Option<Stamp>)> {
         restart_if_void(async || {
             let locked = self.read_bin(bin).await?;
-            Ok((self.trash.clocks.of_bin(bin, &locked.fields()), locked.fields().bin_clock()))
+            let stored = locked.fields().bin_clock().map(BinClock::present);
+            Ok((self.trash.clocks.of_bin(bin, &locked.fields()).present(), stored))
         })
         .await
     }
@@ -121,7 +131,7 @@ impl Fs {
         self.with_space(async |space| {
             let locked = self.lock_bin(bin).await?;
             let mut edit = Edit::new(self, &locked, space);
-            self.trash.clocks.wind(&mut edit).await?;
+            self.trash.clocks.wind(&mut edit, Stamp::default()).await?;
             self.commit([edit]).await.map(drop)
         })
         .await

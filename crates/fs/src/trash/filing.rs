@@ -16,6 +16,7 @@ use allmend_locks::{Guard, Mode};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, stream};
 
+use crate::inode::now;
 use crate::inode::txn::Edit;
 use crate::peers::FILE_NOTES;
 use crate::space::Reservation;
@@ -187,7 +188,7 @@ impl Fs {
 
     /// Adds a record of `removal` to the edit of a `bin`.
     async fn record<'a>(&self, mut bin: Edit<'a>, removal: Removal) -> Result<Edit<'a>> {
-        let mut stamp = self.trash.clocks.wind(&mut bin).await?;
+        let mut stamp = self.trash.clocks.wind(&mut bin, Stamp::at(now())).await?;
         while stamp < Stamp::MAX
             && bin.tree.first(stamp.key(removal.tree)..=stamp.key(removal.tree)).await?.is_some()
         {

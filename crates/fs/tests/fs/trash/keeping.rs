@@ -158,3 +158,33 @@ fn a_thin_disk_takes_about_what_it_lacks_and_takes_the_oldest() {
         write.await;
     });
 }
+
+#[test]
+fn a_shared_directory_above_a_trash_is_kept_for_its_paths() {
+    for remover in 0..3 {
+        on_volume(256 * MIB, async move |rig| {
+            let nodes = [rig.mount().await, rig.mount().await, rig.mount().await];
+            let make = nodes[0].run(async |fs| {
+                let above = mkdir(fs, fs.root(), "above").await;
+                let top = mkdir(fs, above, "work").await;
+                put(fs, top, "scene", b"x").await.unwrap();
+                enable(fs, top, WEEK, 0).await;
+                above
+            });
+            let above = make.await;
+            for turn in 0..90 {
+                let work = nodes[turn % 3].run(async move |fs| {
+                    put(fs, above, "lock", b"").await.unwrap();
+                    fs.unlink(above, b"lock").await.unwrap();
+                });
+                work.await;
+            }
+            let undo = nodes[remover].run(async move |fs| {
+                remove_tree(fs, above, "work").await;
+                remove_tree(fs, fs.root(), "above").await;
+                assert_eq!(restore(fs, "above").await, 3);
+            });
+            undo.await;
+        });
+    }
+}
