@@ -4,7 +4,7 @@ use std::fs::File;
 use std::os::unix::fs::FileExt;
 
 use super::jobs::loser;
-use super::rig::{Fault, Job, NO_COMMITS, Rig};
+use super::rig::{Fault, Job, NO_COMMITS, Rig, mounts, node_of};
 use crate::common::{Farm, wait_until};
 
 /// For a job that leaves its last word to a process that it does not wait for.
@@ -154,6 +154,8 @@ fn a_script_fails_whose_step_has_ended_without_hearing_of_its_loss() {
         ("None", "os.dup2(1, fd)", "next: EIO"),
         ("os.setpgid(0, 0)", "None", "next: EIO"),
         ("os.setsid()", "None", "next: EIO"),
+        ("None", "os.path.exists('cancel')", "next: EIO"),
+        ("os.setpgid(0, 0)", "os.access('cancel', os.F_OK)", "next: EIO"),
     ];
     for (beginning, end, outcome) in steps {
         let rig = Rig::new(&[]);
@@ -205,5 +207,61 @@ os.close(fd); say('at closed'); ending(job); attempt('agent', lambda: put('agent
     rig.replace_node(Fault::Kill, || {});
     agent.expect(&["job: EIO", "agent: done"]);
     reader.expect(&["reader: done"]);
+    rig.finish();
+}
+
+#[test]
+fn what_a_job_has_written_to_its_output_is_kept_though_it_makes_no_further_call() {
+    let rig = Rig::new(&["--confirm-within", "1h"]);
+    rig.put("source", "pixels");
+    for (name, step) in ["printf pixels", "cat source", "printf pixels >&2"].iter().enumerate() {
+        let (node, before) = (node_of(&rig.node(0)).as_raw_nonzero(), mounts(&rig.node(0)));
+        rig.shell(&format!("cd 0; setsid -w sh -ec 'exec > {name} 2>&1; {step}; kill -9 {node}'"));
+        wait_until("the successor", || mounts(&rig.node(0)) > before);
+        assert_eq!(rig.get(&name.to_string()), "pixels", "{step}");
+    }
+    rig.finish();
+}
+
+#[test]
+fn a_script_that_has_lost_its_lock_runs_no_step_as_another_user() {
+    for step in ["{su}; exit $?", "exec {su}", "timeout 60 {su}"] {
+        let rig = Rig::new(&[]);
+        rig.shell("chmod 777 1; touch 1/lock");
+        let step = step.replace("{su}", "su nobody -s /bin/sh -c \"mkdir done\" 9<&- 2> /dev/null");
+        let starter = rig.job(&format!(
+            "script = 'exec 9< lock; flock 9; echo; read go; {step}'
+job = subprocess.Popen(['sh', '-c', script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
+job.stdout.readline(); pause(); job.communicate(b'\\n'); say(f'{{job.returncode}} {{os.listdir()}}')"
+        ));
+        rig.replace_node(Fault::Kill, || {});
+        starter.expect(&["1 ['lock']"]);
+        rig.finish();
+    }
+}
+
+#[test]
+fn a_lock_that_was_let_go_through_another_descriptor_bars_nobody() {
+    let rig = Rig::new(&[]);
+    let jobs = [("a", "fcntl.lockf(second, fcntl.LOCK_UN)"), ("b", "os.close(second)")].map(|(name, end)| {
+        rig.put(name, "old");
+        rig.job(&format!(
+            "first, second = (os.open('{name}', os.O_WRONLY) for _ in range(2))
+fcntl.lockf(first, fcntl.LOCK_EX); {end}; pause(); attempt('job', lambda: put('{name}'))"
+        ))
+    });
+    rig.replace_node(Fault::Kill, || {});
+    jobs.iter().for_each(|job| job.expect(&["job: done"]));
+    rig.finish();
+}
+
+#[test]
+fn an_upgrade_fails_no_close_for_a_loss_from_before_its_open() {
+    let rig = Rig::new(&[]);
+    let _writer = loser(&rig, "lose(); pause()");
+    rig.replace_node(Fault::Kill, || {});
+    let later = rig.job("fd = os.open('lost', os.O_WRONLY); pause(); attempt('close', lambda: os.close(fd))");
+    rig.upgrade();
+    later.expect(&["close: None"]);
     rig.finish();
 }

@@ -187,6 +187,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Whether `thread` is seen to have the file with the number `ino` as its standard output or error.
+    fn has_as_output(&self, _thread: u32, _ino: u64) -> bool {
+        false
+    }
+
     /// What `thread`, which is waiting for a reply, is doing with its paths.
     fn purpose(&self, _thread: u32) -> LocalBoxFuture<'static, Purpose> {
         Box::pin(async { Purpose::Unknown })

@@ -88,7 +88,7 @@ impl Crowd {
 
     /// Lets things calm down, and checks that just `count` nodes still have their places.
     async fn rest(&self, count: usize) {
-        sleep(ms(8000)).await;
+        sleep(ms(10_000)).await;
         assert_eq!(self.farm.members().len(), count, "a healthy node was fenced");
     }
 
@@ -155,8 +155,17 @@ fn processors_that_cannot_keep_up_for_a_while_get_nobody_fenced() {
 
 #[test]
 fn a_nearly_even_split_leaves_the_larger_side_whole() {
-    simulate(2, async || {
-        let crowd = Crowd::new(256, pick(&[true, false]), Faults::default()).await;
+    split(2, 256, &[true, false]);
+}
+
+#[test]
+fn so_does_a_split_of_a_thousand() {
+    split(1, 1024, &[false]);
+}
+
+fn split(seeds: u64, nodes: u64, rejoins: &[bool]) {
+    simulate(seeds, async || {
+        let crowd = Crowd::new(nodes, pick(rejoins), Faults::default()).await;
         crowd.start(0..crowd.nodes).await;
         crowd.rest(crowd.nodes).await;
         let many = crowd.nodes / 2 + 1;
@@ -166,5 +175,37 @@ fn a_nearly_even_split_leaves_the_larger_side_whole() {
         crowd.until("the smaller side is gone", || crowd.is_down_to(many)).await;
         crowd.rest(many).await;
         assert!(crowd.farm.members().into_iter().eq(0..many));
+    });
+}
+
+#[test]
+fn a_thousand_that_cannot_rejoin_lose_a_rack_and_get_it_back() {
+    lose_a_rack_and_get_it_back(false, Host::power_off, ms(4000));
+}
+
+#[test]
+fn a_thousand_that_rejoin_lose_a_rack_and_get_it_back() {
+    lose_a_rack_and_get_it_back(true, Host::pause, ms(1000));
+}
+
+fn lose_a_rack_and_get_it_back(rejoins: bool, fault: fn(Host), bound: Duration) {
+    simulate(1, async || {
+        let crowd = Crowd::new(1024, rejoins, Faults::default()).await;
+        let took = lose_a_rack(&crowd, fault).await;
+        assert!(took < bound, "it took {took:?}");
+        crowd.last_rack().for_each(|index| crowd.farm.host(index).kill());
+        crowd.start(crowd.last_rack()).await;
+        crowd.rest(crowd.nodes).await;
+    });
+}
+
+#[test]
+fn a_thousand_come_back_from_a_blackout_on_a_disk_of_an_unknown_vendor() {
+    simulate(1, async || {
+        let crowd =
+            Crowd::new(1024, true, Faults { preempts_without_waiting: true, ..Faults::default() }).await;
+        crowd.start(0..crowd.nodes).await;
+        let resets = black_out(&crowd).await;
+        assert!(resets <= 32, "{resets} resets");
     });
 }

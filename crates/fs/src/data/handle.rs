@@ -46,6 +46,7 @@ pub struct Handle {
     failures_seen: Cell<u32>,
     /// The same for the losses that the inode counts, which may be any node's.
     pub(super) losses_seen: Cell<u32>,
+    earlier_losses: u32,
     pub(super) stream: Arc<Stream>,
     /// Set once an advisory lock has been taken through this handle.
     pub(crate) locking: OnceCell<Box<dyn AdvisoryLocks>>,
@@ -69,6 +70,11 @@ impl Handle {
     pub fn losses_seen(&self) -> u32 {
         self.losses_seen.get()
     }
+
+    /// How many losses its file had, unreported, when it was opened.
+    pub fn earlier_losses(&self) -> u32 {
+        self.earlier_losses
+    }
 }
 
 impl Fs {
@@ -76,6 +82,7 @@ impl Fs {
     pub async fn open(&self, file: FileId) -> Result<(Handle, Attr)> {
         let (attr, locked) = self.stat_and_lock(file).await?;
         let unpinned = || Handle {
+            earlier_losses: 0,
             file,
             open: None,
             failures_seen: Cell::new(0),
@@ -251,6 +258,7 @@ impl Fs {
             file: locked.id,
             open: Some(open),
             failures_seen,
+            earlier_losses: locked.fields().losses.get().wrapping_sub(losses_seen.get()),
             losses_seen,
             stream: Arc::default(),
             locking: OnceCell::new(),

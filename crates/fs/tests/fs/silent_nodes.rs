@@ -239,7 +239,12 @@ impl KernelCache for Writing {
 
 #[test]
 fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_it() {
-    for call in ["open", "truncate", "execute", "execute beside a write"] {
+    // Only a page stays buffered while another node has the file open.
+    let calls =
+        ["open", "truncate", "execute", "execute beside a write"].map(|call| (call, WriteAt::Within(0)));
+    for (call, at) in
+        calls.into_iter().chain(["open", "truncate", "execute"].map(|call| (call, WriteAt::Offset(0))))
+    {
         story(async |rig, silent, other, dir| {
             let file = put_files(other, dir, ["program"]).await[0];
             let change = SetAttr { permissions: Some(0o755), ..SetAttr::default() };
@@ -252,10 +257,7 @@ fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_i
             let handle = Rc::new(other.run(async move |fs| fs.open(file).await.unwrap().0).await);
             let write = |seed| {
                 let handle = handle.clone();
-                other.run(async move |fs| {
-                    // Only a page stays buffered while another node has the file open.
-                    fs.write(&handle, WriteAt::Within(0), &noise(seed, BYTES)).await.unwrap()
-                })
+                other.run(async move |fs| fs.write(&handle, at, &noise(seed, BYTES)).await.unwrap())
             };
             let is_raced = call == "execute beside a write";
             write(if is_raced { 3 } else { 2 }).await;

@@ -2,7 +2,8 @@
 //!
 //! **On a mount that outlives its node, every change is durable when it returns.** The only exceptions are those that a
 //! close is sure to follow: a write, a copy, and the making of a file that is opened for writing. So a program that has
-//! exited has lost nothing, and it does not matter whose job it was a step of.
+//! exited has lost nothing, and it does not matter whose job it was a step of. Nobody looks at the close of a shell's
+//! redirection, so a write to standard output or error is no exception.
 //!
 //! A handler whose reply the kernel keeps must fix that reply after its last wait. So it is the handler that calls
 //! [`Adapter::confirm_change`], but no handler decides whether to.
@@ -10,7 +11,7 @@
 use allmend_env::{failpoint, now};
 use allmend_fs::{FileId, WRITE};
 
-use super::handles::rights_for;
+use super::handles::{OpenFile, rights_for};
 use super::{Adapter, Answer, errno};
 use crate::protocol::abi::Opcode;
 
@@ -36,6 +37,17 @@ impl Adapter {
         if rights_for(flags) & WRITE == 0 || self.is_exported() {
             self.confirm_change().await;
         }
+    }
+
+    /// Whether what `thread` writes through `open` must be confirmed at once, since a failed close would go unheard.
+    pub(super) fn is_redirected(&self, open: &OpenFile, thread: u32) -> bool {
+        let is = match open.output.get() {
+            _ if self.succession.get().is_none() => return false,
+            Some((last, is)) if is || last == thread => return is,
+            _ => self.cache.kernel.has_as_output(thread, open.handle.file().block().0),
+        };
+        open.output.set(Some((thread, is)));
+        is
     }
 
     /// Lets a success out only under the lease, so that a node which wakes fenced confirms nothing.

@@ -222,7 +222,10 @@ impl Adapter {
         let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;
         open.rereads.written.note(offset, size.into());
         failpoint("fuse.write.before_reply").await;
-        if has(libc::O_DSYNC) || self.is_closed_unheard(&open, &write, has(libc::O_DIRECT)).await {
+        if has(libc::O_DSYNC)
+            || self.is_redirected(&open, thread)
+            || self.is_closed_unheard(&open, &write, has(libc::O_DIRECT)).await
+        {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
         if self.interrupts.is_unwanted(request) {

@@ -1,4 +1,4 @@
-//! Whether a caller still has the descriptor through which it is asking for a lock.
+//! Which descriptors a caller has of a file.
 
 use crate::callers::procfs::read;
 use crate::callers::syscall::registers;
@@ -10,6 +10,11 @@ pub fn keeps_descriptor(thread: u32, ino: u64) -> bool {
     }
     let all = std::fs::read_dir(format!("/proc/{thread}/fdinfo")).into_iter().flatten().flatten();
     all.map(|entry| entry.file_name()).any(|fd| is_open_on(thread, &fd.to_string_lossy(), ino))
+}
+
+/// See [`Kernel::has_as_output`](allmend_fuse::Kernel::has_as_output).
+pub fn has_as_output(thread: u32, ino: u64) -> bool {
+    ["1", "2"].iter().any(|fd| is_open_on(thread, fd, ino))
 }
 
 /// This makes no call on the file. A descriptor that only holds a path does not count, since its close ends no lock.

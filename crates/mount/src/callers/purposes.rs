@@ -94,6 +94,20 @@ pub fn is_listing_xattrs(thread: u32) -> bool {
     matches!(registers(thread), Some((libc::SYS_listxattr | libc::SYS_llistxattr | libc::SYS_flistxattr, _)))
 }
 
+/// Whether `thread` is only testing for a file or expanding a pattern. Shells take any error of those for "no such file".
+pub fn is_probing(thread: u32) -> bool {
+    match super::syscall::raw_registers(thread) {
+        Some((libc::SYS_newfstatat | libc::SYS_statx | libc::SYS_fstat | libc::SYS_getdents64, _)) => true,
+        Some((libc::SYS_faccessat | libc::SYS_faccessat2 | libc::SYS_readlinkat | libc::SYS_ioctl, _)) => {
+            true
+        }
+        #[cfg(target_arch = "x86_64")]
+        Some((libc::SYS_stat | libc::SYS_lstat | libc::SYS_access | libc::SYS_readlink, _)) => true,
+        Some((libc::SYS_openat, [_, _, flags, ..])) => flags as libc::c_int & libc::O_DIRECTORY != 0,
+        _ => false,
+    }
+}
+
 /// See [`Kernel::open_flags`](allmend_fuse::Kernel::open_flags).
 pub fn open_flags(thread: u32) -> Option<libc::c_int> {
     Some(match registers(thread)? {

@@ -80,6 +80,11 @@ pub(crate) fn registers_of_waiter(thread: u32) -> Option<Call> {
     registers(thread)
 }
 
+/// The registers of `thread`, taken for those of a 64-bit program. None of its memory is read, so this waits for no request.
+pub(super) fn raw_registers(thread: u32) -> Option<Call> {
+    Some(parse_registers(&call_line(thread)?)?.0)
+}
+
 /// Whether `call` reads or writes a pipe, a socket or the like, and so cannot have sent a request.
 fn moves_no_files_bytes(thread: u32, (number, [fd, ..]): Call) -> bool {
     [libc::SYS_read, libc::SYS_readv, libc::SYS_write, libc::SYS_writev].contains(&number)

@@ -261,6 +261,10 @@ impl Kernel for Device {
         writers::asks_to_truncate(thread, size, LOOK_MAX).boxed_local()
     }
 
+    fn has_as_output(&self, thread: u32, ino: u64) -> bool {
+        crate::callers::descriptors::has_as_output(thread, ino)
+    }
+
     fn keeps_descriptor(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
         let look = spawn_blocking(move || crate::callers::descriptors::keeps_descriptor(thread, ino));
         look.map(Result::unwrap_or_default).boxed_local()

@@ -67,9 +67,13 @@ impl Process {
 
     fn only_waits(&self) -> bool {
         let function = String::from_utf8_lossy(&read(self.id, "wchan").unwrap_or_default()).into_owned();
+        ["do_wait", "kernel_wait"].iter().any(|it| function.starts_with(it)) && self.has_one_task()
+    }
+
+    /// Whether it has one thread, and one child at most.
+    pub fn has_one_task(&self) -> bool {
         let children = read(self.id, &format!("task/{}/children", self.id)).unwrap_or_default();
-        ["do_wait", "kernel_wait"].iter().any(|it| function.starts_with(it))
-            && numbers_in(format!("/proc/{}/task", self.id)).count() == 1
+        numbers_in(format!("/proc/{}/task", self.id)).count() == 1
             && children.iter().filter(|byte| **byte == b' ').count() <= 1
     }
 }

@@ -101,8 +101,9 @@ fn record(options: &Options, dir: &Path) -> Result<Verdict> {
         Err(error) => vec![error],
     };
     run.cluster.tear_down();
-    let troubles = troubles.iter().map(|error| format!("{error:#}")).collect();
     let undeleted = *run.undeleted.lock().unwrap();
+    let untried = (options.trash && undeleted == 0).then(|| "nothing came back from the trash".to_owned());
+    let troubles = troubles.iter().map(|error| format!("{error:#}")).chain(untried).collect();
     Ok(Verdict::of(&run.absences.lock().unwrap(), &run.outcomes.lock().unwrap(), undeleted, troubles))
 }
 
@@ -241,9 +242,8 @@ impl Run<'_> {
     }
 
     /// Brings back the work of a job that has been cleared away, unless another's is being brought back.
-    /// Node 1 does that. On node 0 it would queue in the kernel, behind the clearing away of all nodes' jobs.
     fn undelete(&self, job: &Job) -> Result<()> {
-        let (Ok(mut undeleted), root) = (self.undeleted.try_lock(), self.root(1)) else { return Ok(()) };
+        let (Ok(mut undeleted), root) = (self.undeleted.try_lock(), self.root(0)) else { return Ok(()) };
         job.work(&root).try_for_each(|path| self.administer(&["trash", "restore"], &path))?;
         if let Some(path) = job.loss(&root) {
             bail!("{} did not come back from the trash as it was", path.display());

@@ -2,7 +2,7 @@
 
 use std::rc::Rc;
 
-use allmend_fs::{READ, WRITE};
+use allmend_fs::{FileId, READ, WRITE};
 use zerocopy::FromBytes;
 
 use super::admission::Kind;
@@ -91,7 +91,8 @@ impl Descriptor {
         self.has(HAS_LOCKS).then(|| Member::from_word(self.0.get(LOCKER)))
     }
 
-    /// How many losses the takeovers of this mount have counted in its file since [`Descriptor::losses_seen`].
+    /// How many of its file's losses since [`Descriptor::losses_seen`] are no matter for its close: those from before it was
+    /// opened, and those that the takeovers of this mount have counted.
     pub fn inherited_losses(self) -> u32 {
         (self.0.get(LOSSES) >> 32) as u32
     }
@@ -156,6 +157,23 @@ impl Adapter {
         descriptor.is_some_and(|it| it.has(HAS_LOCKS) || has_pages())
     }
 
+    pub(super) fn restore_lockers(&self, succession: &Succession) {
+        let entry = |it: &Descriptor| Some((it.locker().and(self.file_of(it.inode()))?, it.handle()));
+        succession.lockers.replace(succession.descriptors.borrow().values().filter_map(entry).collect());
+    }
+
+    /// An `fcntl` lock ends by an unlock or a close through any descriptor of its `file`.
+    fn record_unlocks(&self, succession: &Succession, file: FileId) {
+        let has_none =
+            |(_, handle): &_| self.handle(*handle).is_ok_and(|it| !self.fs.holds_locks(&it.handle));
+        for (_, handle) in succession.lockers.borrow_mut().extract_if((file, 0)..=(file, u64::MAX), has_none)
+        {
+            if let Some(Descriptor(record)) = succession.descriptors.borrow().get(&handle) {
+                record.set(FLAGS, record.get(FLAGS) & !HAS_LOCKS);
+            }
+        }
+    }
+
     /// Notes what `answer` does to a descriptor of `inode`. `through` is the one that the request has come through.
     pub(super) fn record_descriptor(
         &self,
@@ -177,6 +195,7 @@ impl Adapter {
                 if let Some((inode, opener)) = inode.zip(opener) {
                     self.record_stores_seen(inode, opener);
                 }
+                inode.inspect(|it| _ = succession.lockers.borrow_mut().remove(&(it.file.id, handle)));
                 return succession.remove_descriptor(handle);
             }
             (Opcode::Setlk | Opcode::Setlkw | Opcode::Flush | Opcode::Fsync, _, Some(handle)) => {
@@ -188,10 +207,14 @@ impl Adapter {
                 if holds && matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
                     record.set(LOCKER, caller());
                 }
+                if holds {
+                    record.set(FLAGS, record.get(FLAGS) | HAS_LOCKS);
+                    succession.lockers.borrow_mut().insert((open.handle.file(), handle));
+                }
                 if Descriptor(record).losses_seen() != open.handle.losses_seen() {
                     record.set(LOSSES, open.handle.losses_seen().into());
                 }
-                return record.set(FLAGS, record.get(FLAGS) & !HAS_LOCKS | if holds { HAS_LOCKS } else { 0 });
+                return self.record_unlocks(succession, open.handle.file());
             }
             _ => return,
         };
@@ -200,7 +223,10 @@ impl Adapter {
             inode.record.inspect(|record| record.set_pages(None));
         }
         let (flags, losses) = match self.handle(opened) {
-            Ok(open) => (open.flags.into(), open.handle.losses_seen().into()),
+            Ok(open) => (
+                open.flags.into(),
+                u64::from(open.handle.earlier_losses()) << 32 | u64::from(open.handle.losses_seen()),
+            ),
             Err(_) => (0, 0),
         };
         let flags = flags | if opcode == Opcode::Tmpfile { IS_UNNAMED } else { 0 };

@@ -24,6 +24,7 @@ mod takeover;
 mod verdict;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -171,6 +172,8 @@ pub struct Succession {
     working: Cell<usize>,
     risks: Risks,
     descriptors: RefCell<FxHashMap<u64, Descriptor>>,
+    /// The handles of those that are recorded as having locks, by file.
+    lockers: RefCell<BTreeSet<(allmend_fs::FileId, u64)>>,
     has_barred_descriptors: Cell<bool>,
     /// The changes that an earlier process had begun, by the numbers of their requests.
     half_made: RefCell<FxHashMap<u64, Record>>,
@@ -204,10 +207,12 @@ impl Adapter {
             working: Cell::default(),
             risks: Risks::default(),
             descriptors: RefCell::default(),
+            lockers: RefCell::default(),
             has_barred_descriptors: Cell::default(),
             half_made: RefCell::default(),
         });
         self.restore_tables(&succession).await;
+        self.restore_lockers(&succession);
         spawn(succession.clone().keep_confirming(self.fs.clone()));
         assert!(self.succession.set(succession).is_ok(), "there is one set of tables");
     }

@@ -6,7 +6,7 @@
 //! Two rules keep later jobs from being barred for their parent's sake.
 //!
 //! 1. A child that has been *launched* is a job of its own: it is in another cgroup, or root has started it as another
-//!    user and in another process group.
+//!    user and in another process group. A script's `su` does that too, and [launches nothing](List::is_launcher).
 //! 2. An agent may keep its jobs in its own process group, and then looks like a script. It is barred with the loser. But once
 //!    every loser in the group has had an error or has failed, the agent has the means to know, and what it starts from then on
 //!    is not barred.
@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use super::endings::Ending;
 use super::marks;
+use crate::callers::procfs::read;
 use crate::rejoin::processes::{self, Process};
 
 /// Stands for a loser that had exited, and so can never be told.
@@ -69,6 +70,7 @@ struct Standing {
     user: u32,
     group: u32,
     control_groups: Option<String>,
+    name: Option<Vec<u8>>,
 }
 
 impl Standing {
@@ -77,12 +79,13 @@ impl Standing {
             user: process.user,
             group: process.group,
             control_groups: processes::control_groups(process.id),
+            name: read(process.id, "comm"),
         }
     }
 
-    fn has_launched(&self, process: &Process) -> bool {
+    fn has_launched(&self, process: &Process, is_launcher: impl FnOnce() -> bool) -> bool {
         let groups = self.control_groups.as_ref().zip(processes::control_groups(process.id));
-        self.user == 0 && process.user != 0 && process.group != self.group
+        self.user == 0 && process.user != 0 && process.group != self.group && is_launcher()
             || groups.is_some_and(|(ours, theirs)| *ours != theirs)
     }
 }
@@ -152,12 +155,26 @@ impl List {
         let parents = BTreeMap::from_iter(all.iter().map(|it| (it.id, it)));
         for process in all.iter().filter(|it| !it.is_kernels) {
             let family = std::iter::successors(Some(process), |it| parents.get(&it.parent).copied());
-            let member = family.take(all.len()).find(|it| list.groups.contains_key(&it.group));
-            if member.is_some_and(|it| it.id == process.id || !Standing::of(it).has_launched(process)) {
+            let family = Vec::from_iter(family.take(all.len()));
+            let member = family.iter().position(|it| list.groups.contains_key(&it.group));
+            if member.is_some_and(|at| at == 0 || !list.has_launched(family[at], family[at - 1], process)) {
                 list.bar(process);
             }
         }
         Ok(list)
+    }
+
+    /// Whether `process` is a job of its own, though it descends from the barred `parent` by way of `child`.
+    fn has_launched(&self, parent: &Process, child: &Process, process: &Process) -> bool {
+        Standing::of(parent).has_launched(process, || self.is_launcher(parent, child))
+    }
+
+    /// Whether `parent` itself has set `child` apart, and is not just a step of a script that waits for it. Such a step does not
+    /// lead its group, unless the script has turned into it by `exec`.
+    fn is_launcher(&self, parent: &Process, child: &Process) -> bool {
+        let is_same = self.marked.get(&parent.id).is_none_or(|it| it.name == Standing::of(parent).name);
+        (child.session != parent.session || child.user != 0 && child.group != parent.group)
+            && (parent.id == parent.group && is_same || !parent.has_one_task())
     }
 
     fn bar(&mut self, process: &Process) {
@@ -205,7 +222,7 @@ impl List {
             if self.agents.contains(&member.id) && is_told {
                 self.spared.insert(child.id);
                 return false;
-            } else if Standing::of(&member).has_launched(process) {
+            } else if self.has_launched(&member, &child, process) {
                 return false;
             }
             if is_final {
@@ -216,7 +233,8 @@ impl List {
             return true;
         }
         let ancestor = marks::of(process.id).and_then(|mark| self.marked.get(&mark));
-        self.groups.contains_key(&process.group) || ancestor.is_some_and(|it| !it.has_launched(process))
+        self.groups.contains_key(&process.group)
+            || ancestor.is_some_and(|it| !it.has_launched(process, || true))
     }
 
     /// Notes that `process` is about to have an error.

@@ -24,6 +24,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use self::endings::Endings;
 use self::list::{List, group_exists, process_of, process_to_bar};
 use super::processes::{self, Process, numbers_in};
+use crate::callers::purposes::is_probing;
 use crate::mountpoint::Connection;
 use crate::threads::spawn_blocking;
 
@@ -206,12 +207,9 @@ impl Jobs for Barred {
             return *verdict;
         }
         let Some(process) = self.is_any_barred().then(|| Process::of(thread)).flatten() else { return false };
-        let is_barred = self.0.change(|list| {
-            let is_barred = list.judge(&process, must_hear);
-            (is_barred && must_hear).then(|| list.tell(&process));
-            is_barred
-        });
-        if must_hear {
+        let is_barred = self.0.change(|list| list.judge(&process, must_hear));
+        if must_hear && !(is_barred && is_probing(thread)) {
+            is_barred.then(|| self.0.change(|list| list.tell(&process)));
             self.0.verdicts.borrow_mut().insert(thread, is_barred);
         }
         is_barred

@@ -20,7 +20,7 @@ const COSTS_AIM: f64 = 1.5;
 const SMALL_NODES: usize = 64;
 
 /// So little that a thousand nodes and their load fit one machine.
-const OPERATIONS_PER_NODE_SECOND: usize = 3;
+const OPERATIONS_PER_NODE_SECOND: usize = 8;
 
 pub fn half(cluster: &mut Cluster, trial: &Trial) -> Result<Findings> {
     let (leavers, mut findings) = (Vec::from_iter(0..cluster.nodes.len() / 2), Findings::default());
