@@ -236,6 +236,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A barred job's read said `EPERM` for `EIO`](bugs/a-barred-jobs-read-said-eperm.md)
 - [A hand-over stood for ten seconds, and was refused](bugs/a-hand-over-stood-for-ten-seconds.md)
 - [A successor that was fenced while it took over did not end](bugs/a-fenced-successor-did-not-end.md)
+- [A mount that was changing hands showed a false end of file](bugs/a-false-end-between-two-nodes.md)
 - [Every successor panicked over a descriptor that it was to discard](bugs/every-successor-panicked.md)
 - [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)
 - [For a minute after a fence, deleting made no room under a quota](bugs/a-quota-stayed-full-after-a-fence.md)

@@ -21,7 +21,7 @@ The deliberate pauses missed it since those calls take under a millisecond of th
 
 To have the supervisor fail those requests itself would have made it a second reader of the device. To trust the node's word that it exits would have left out the kill.
 
-Not covered: a node whose event loop hangs without exiting is fenced by the others, and its mount waits until somebody kills it. The supervisor cannot tell that from a node that was stopped on purpose.
+A node whose event loop hangs is [killed by its watchdog](a-false-end-between-two-nodes.md), once that has been told of the fence.
 
 ## Test
 

@@ -3,6 +3,7 @@
 //! Node 0 is the one that is replaced, and node 1 acts meanwhile.
 
 mod descriptors;
+mod ends;
 mod jobs;
 mod losses;
 mod names;

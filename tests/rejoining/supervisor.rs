@@ -85,3 +85,14 @@ fn it_gives_up_when_one_node_after_another_crashes() {
     rig.mount(0);
     rig.finish();
 }
+
+#[test]
+fn a_node_that_hangs_is_replaced_once_it_has_been_fenced() {
+    let rig = Rig::new(&[]);
+    rig.put("file", "bytes");
+    rig.set_failpoints("fuse.open.begin hang");
+    rig.node(0).set_later_failpoints("");
+    rig.start_job(0, "say(get('file'))").expect(&["bytes"]);
+    assert_ne!(rig.fences(), 0);
+    rig.finish();
+}

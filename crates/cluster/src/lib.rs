@@ -40,6 +40,7 @@ pub use peers::{Channel, Visit, fuzz_peer_bytes};
 pub use recovery::Replay;
 pub use recovery::blockage::{BLOCKED_AFTER, Blockage};
 pub use recovery::fence::Fenced;
+pub use recovery::notice::notice_of_fence;
 pub use sectors::read_errors::{
     Patience, READ_PATIENCE, READ_PAUSE, Stretch, read_around_errors, read_sectors, read_steadily,
 };

@@ -343,6 +343,11 @@ pub trait Kernel {
         None
     }
 
+    /// Has the end of an inode of this size hidden until a successor comes, if the node ends while the result lives.
+    fn post_end(&self, _inode: NodeId, _size: u64) -> Option<Posted> {
+        None
+    }
+
     /// Keeps the size of `inode` as it is until `thread` has run, if the node ends while the result lives.
     fn post_seek(&self, _inode: NodeId, _thread: u32) -> Option<Posted> {
         None

@@ -145,6 +145,7 @@ impl Session {
     /// If this fails or is cancelled, the mount waits for another successor, and this process must [exit](Link::exit).
     pub async fn take_over(fs: Rc<Fs>, heir: Heir, options: &Options, link: Rc<Link>) -> io::Result<Self> {
         let _patience = fs.cluster().ask_for_patience().await;
+        heir.keep_ends().await?;
         let held = heir.held_requests();
         let Heir { device, mountpoint, gate, features, first_request, root, tables, began, .. } = heir;
         let (connection, relief) = (mountpoint.connection(), Some(link.relief()));

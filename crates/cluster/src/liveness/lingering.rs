@@ -88,14 +88,19 @@ async fn outlast(me: &Registrant, dead: NodeId, gone_at: Instant, watchdog: Opti
 /// Returns once `watchdog` has said that the pages are gone.
 async fn hear_from(me: &Registrant, watchdog: Option<WatchdogContact>) {
     let Some(WatchdogContact { address, token }) = watchdog else { return std::future::pending().await };
-    let own =
-        me.terms.watchdog.get().map(|own| own.address.ip()).filter(|ip| ip.is_ipv4() == address.is_ipv4());
     let ask = async || {
         let mut answer = [0; _];
-        net::connect(address, own).await.ok()?.read_exact(&mut answer).await.ok()?;
+        call_watchdog(me, address).await?.read_exact(&mut answer).await.ok()?;
         Some(answer)
     };
     while timeout(QUESTION_MAX, ask()).await.ok().flatten() != Some(token) {
         sleep(ASKING_PAUSE).await;
     }
+}
+
+/// Connects to the watchdog at `address`, from the address of this node's own.
+pub(crate) async fn call_watchdog(me: &Registrant, address: std::net::SocketAddr) -> Option<net::Stream> {
+    let own =
+        me.terms.watchdog.get().map(|own| own.address.ip()).filter(|ip| ip.is_ipv4() == address.is_ipv4());
+    net::connect(address, own).await.ok()
 }

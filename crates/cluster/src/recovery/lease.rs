@@ -32,11 +32,20 @@ pub(crate) async fn wait_out(me: &Registrant, fenced: &Fenced, mut silence: Sile
         None if may_have_stated => LONGEST,
         _ => Terms::default(),
     };
+    let lease_out = silence.first_seen() + with_margin(lease_of(terms));
+    let rejoins = terms.patience_ms != 0
+        || me.views.roster().entries[usize::from(fenced.node().slot.0)].traits.rejoins();
+    let count_out = async {
+        if let Some(watchdog) = terms.watchdog.filter(|_| rejoins) {
+            super::notice::tell(me, watchdog, lease_out).await;
+        }
+        sleep_until(lease_out).await;
+    };
     tokio::select! {
         biased;
         // Someone who began to watch earlier has counted it out already.
         () = me.views.wait_for(|roster| roster.is_over(fenced.node())) => {}
-        () = sleep_until(silence.first_seen() + with_margin(lease_of(terms))) => {}
+        () = count_out => {}
     }
     lingering::begin(me, fenced.node(), terms, silence.first_seen()).await
 }

@@ -10,6 +10,7 @@ pub(crate) mod fence;
 mod fencer;
 pub(crate) mod free_slots;
 pub(crate) mod lease;
+pub(crate) mod notice;
 pub(crate) mod slot_lock;
 pub(crate) mod strays;
 pub(crate) mod task;

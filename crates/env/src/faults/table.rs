@@ -7,6 +7,7 @@
 //! |------------|---------------------------------------------------|
 //! | `kill`     | SIGKILL                                           |
 //! | `stop`     | SIGSTOP, once                                     |
+//! | `hang`     | the whole event loop stands still for good        |
 //! | `hold`     | every task that gets there waits until the line goes |
 //! | `sleep:MS` | every task that gets there sleeps                 |
 //!
@@ -26,6 +27,7 @@ const HOLD_POLL: Duration = Duration::from_millis(5);
 pub(super) enum Action {
     Kill,
     Stop,
+    Hang,
     Hold,
     Sleep(Duration),
 }
@@ -44,6 +46,7 @@ impl Rule {
         let action = match words.next()? {
             "kill" => Action::Kill,
             "stop" => Action::Stop,
+            "hang" => Action::Hang,
             "hold" => Action::Hold,
             other => Action::Sleep(Duration::from_millis(other.strip_prefix("sleep:")?.parse().ok()?)),
         };
@@ -86,7 +89,7 @@ fn load(path: &Path) {
     let old = std::mem::take(&mut *rules);
     for line in text.lines().filter(|line| !line.trim().is_empty()) {
         let Some(mut rule) = Rule::parse(line) else {
-            announce(format!("ignoring `{line}`: write `name kill|stop|hold|sleep:MS [skip-count]`"));
+            announce(format!("ignoring `{line}`: write `name kill|stop|hang|hold|sleep:MS [skip-count]`"));
             continue;
         };
         rule.passes = old.iter().find(|old| old.same_line(&rule)).map_or(0, |old| old.passes);
@@ -114,6 +117,7 @@ pub(super) async fn perform(name: &str, action: Action) {
         Action::Kill => raise(Signal::KILL),
         Action::Stop => raise(Signal::STOP),
         Action::Sleep(duration) => crate::sleep(duration).await,
+        Action::Hang => std::thread::sleep(Duration::MAX),
         Action::Hold => {
             while rules().iter().any(|rule| rule.name == name && rule.action == Action::Hold) {
                 crate::sleep(HOLD_POLL).await;

@@ -2,6 +2,8 @@
 //!
 //! A *trustee* pins what that node had pinned, and answers for its locks as it does for its own. So to all others,
 //! of whatever release, the locks have merely gained a holder. It says at the end whether it has kept them throughout.
+//!
+//! It also stands in for that node's kernel: it keeps writers from its programs, and extenders waiting until it has their sizes.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -18,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::quota::Quota;
 use super::table::{Claim, Origin, Table};
 use super::{Advisory, obstacle_in};
-use crate::peers::{END_TRUST, ENTRUST};
+use crate::peers::{END_TRUST, ENTRUST, EXTENDED, RUNS};
 use crate::{Fs, Lock, Result};
 
 /// How long a successor has to take its locks.
@@ -26,6 +28,10 @@ pub const TRUST_TIME: Duration = Duration::from_secs(30);
 
 /// How long a trustee puts off its own going for the sake of its trusts.
 pub(super) const PUTTING_OFF_MAX: Duration = Duration::from_secs(10);
+
+/// How long an extender waits for a successor, which may need a lock that the extender's truncate keeps. If none has come by
+/// then, the old node's watchdog has hidden the ends.
+const EXTENDER_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// How many locks are asked for at once.
 pub(super) const PINNING_WIDTH: usize = 256;
@@ -65,6 +71,9 @@ pub(super) struct Trusts {
 }
 
 struct Trust {
+    from: NodeId,
+    /// Those of the open files from which programs run.
+    running: RefCell<FxHashSet<FileId>>,
     /// Each table with whether its file is a WAL index.
     tables: FxHashMap<FileId, (Table, bool)>,
     open: FxHashSet<FileId>,
@@ -79,6 +88,11 @@ impl Trusts {
             let (table, is_wal_index) = trust.tables.get(&file)?;
             obstacle_in(table, *is_wal_index, wanted, Origin::Elsewhere)
         })
+    }
+
+    /// Whether a program runs from `file` on a mount that is changing hands.
+    pub fn runs(&self, file: FileId) -> bool {
+        self.held.borrow().values().any(|trust| trust.running.borrow().contains(&file))
     }
 
     pub async fn outlast(&self) {
@@ -117,7 +131,16 @@ impl Fs {
 
     /// Whether `file` is open on this node, or is kept here for another's successor.
     pub(crate) fn is_open_or_in_trust(&self, file: FileId) -> bool {
-        self.is_open(file) || self.advisory.trusts.held.borrow().values().any(|it| it.open.contains(&file))
+        self.is_open(file) || self.is_in_trust(file)
+    }
+
+    pub(crate) fn is_in_trust(&self, file: FileId) -> bool {
+        self.advisory.trusts.held.borrow().values().any(|it| it.open.contains(&file))
+    }
+
+    /// See [`Trusts::runs`].
+    pub(crate) fn runs_in_trust(&self, file: FileId) -> bool {
+        self.advisory.trusts.runs(file)
     }
 
     /// Waits, before this node leaves, for the successors whose locks it holds.
@@ -136,10 +159,11 @@ impl Fs {
         let Some(_turn) = self.background_turn().filter(|_| is_welcome) else { return false };
         let tables = estate.locked.iter().map(|it| (it.file, (it.table(), it.is_wal_index))).collect();
         let open = estate.open.iter().copied().collect();
-        let (id, trust) = (estate.id, Rc::new(Trust { tables, open, pins: RefCell::default() }));
+        let (running, pins) = Default::default();
+        let (id, trust) = (estate.id, Rc::new(Trust { from, running, tables, open, pins }));
         trusts.held.borrow_mut().insert(id, trust.clone());
 
-        let pins = self.pin_estate(&estate).await;
+        let (pins, ()) = futures::join!(self.pin_estate(&estate), self.find_programs(&trust));
         failpoint("fs.trust.after_pins").await;
         // Whoever has passed over that node's locks has had a view in which it had expired. The grants have brought
         // that view here.
@@ -158,6 +182,40 @@ impl Fs {
             }
         });
         true
+    }
+
+    async fn find_programs(&self, trust: &Trust) {
+        let ask = async |file: &FileId| {
+            if !file.is_directory() && self.ask(trust.from, RUNS, file).await == Some(true) {
+                trust.running.borrow_mut().insert(*file);
+            }
+        };
+        stream::iter(&trust.open).for_each_concurrent(PINNING_WIDTH, ask).await;
+    }
+
+    /// Returns once each kernel for which this node keeps `file` has this `size`: its node says so, or its successor has ended
+    /// the trust. Says whether the file is still kept.
+    pub(crate) async fn extend_in_trust(&self, extender: NodeId, file: FileId, size: u64) -> bool {
+        let held = &self.advisory.trusts.held;
+        let with_file = || {
+            Vec::from_iter(
+                held.borrow().iter().filter(|(_, it)| it.open.contains(&file)).map(|(id, it)| (*id, it.from)),
+            )
+        };
+        for (id, from) in with_file().into_iter().filter(|(_, from)| *from != extender) {
+            let ended = async {
+                while held.borrow().contains_key(&id) {
+                    sleep(POLL).await;
+                }
+            };
+            let news = (file, size);
+            tokio::select! {
+                biased;
+                _ = timeout(EXTENDER_WAIT_MAX, ended) => {}
+                Some(true) = self.ask::<bool>(from, EXTENDED, &news) => {}
+            }
+        }
+        !with_file().is_empty()
     }
 
     async fn pin_estate(&self, estate: &Estate) -> Result<Vec<Pin>> {

@@ -143,10 +143,10 @@ impl Fs {
         self.serve(peers::NEW_PROGRAM, async |fs, _, file: FileId| fs.register_if_writing(file).await);
         self.serve(peers::RUNS, async |fs, _, file: FileId| {
             let Some(kernel) = fs.kernel_cache().filter(|kernel| kernel.is_running(file)) else {
-                return false;
+                return fs.runs_in_trust(file);
             };
             kernel.closes_heard().await;
-            kernel.is_running(file)
+            kernel.is_running(file) || fs.runs_in_trust(file)
         });
     }
 }

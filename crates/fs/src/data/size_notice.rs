@@ -18,7 +18,7 @@ use std::time::Duration;
 use allmend_env::{failpoint, reached, spawn, timeout};
 use allmend_format::{FileId, NodeId};
 use futures::FutureExt;
-use futures::future::join_all;
+use futures::future::{join, join_all};
 
 use crate::inode::{Exclusive, Inode, Openers};
 use crate::{Fs, Result, interrupt, peers};
@@ -40,7 +40,8 @@ impl Growth {
         }
         let openers = fs.openers(file).await?;
         openers.size.update(|reached| reached.min(file.size()));
-        let is_followed = size > openers.size.get() && !openers.nodes.borrow().is_empty();
+        let is_followed =
+            size > openers.size.get() && (!openers.nodes.borrow().is_empty() || fs.is_in_trust(file.id));
         Ok(Self(is_followed.then_some((file.id, size, openers))))
     }
 
@@ -64,10 +65,11 @@ impl Growth {
                 openers.nodes.borrow_mut().retain(|opener| *opener != node);
             }
         };
-        let nodes = openers.nodes.borrow().clone();
+        let (nodes, in_trust) =
+            (openers.nodes.borrow().clone(), fs.extend_in_trust(fs.cluster.me(), file, size));
         tokio::select! {
             biased;
-            _ = join_all(nodes.into_iter().map(tell)) => {}
+            _ = join(join_all(nodes.into_iter().map(tell)), in_trust) => {}
             stopped = fs.cluster.stopped() => return Err(stopped.into()),
         }
         openers.size.update(|reached| reached.max(size));
@@ -147,9 +149,7 @@ impl Fs {
         let (size, openers) = (inode.size(), inode.openers.borrow().clone());
         let growth = Growth(openers.filter(|it| size > it.size.get()).map(|openers| (file, size, openers)));
         let (Some(fs), Some(kernel)) = (self.this.upgrade(), self.kernel_cache()) else { return };
-        spawn(
-            async move { futures::future::join(growth.announce(&fs), kernel.extended(file, size)).await.1 },
-        );
+        spawn(async move { join(growth.announce(&fs), kernel.extended(file, size)).await.1 });
     }
 
     /// Whom to tell if `file` is given this `size`.
@@ -181,13 +181,13 @@ impl Fs {
 
     /// Hears of growth elsewhere, and answers whether the file is still open here.
     pub(crate) fn serve_extensions(&self) {
-        self.serve(peers::EXTENDED, async |fs, _, (file, size): (FileId, u64)| {
+        self.serve(peers::EXTENDED, async |fs, extender, (file, size): (FileId, u64)| {
             fs.unanswered.overtake(file);
             failpoint("fs.growth.heard").await;
             if let Some(kernel) = fs.kernel_cache().filter(|_| fs.is_open(file)) {
                 kernel.extended(file, size).await;
             }
-            fs.is_open(file)
+            fs.extend_in_trust(extender, file, size).await || fs.is_open(file)
         });
         self.serve(peers::SHRUNK, async |fs, _, (file, size): (FileId, u64)| {
             fs.unanswered.overtake(file);

@@ -62,6 +62,10 @@ pub enum Field {
     /// Set if the watchdog has dropped every page of the open files before another node could change one, but for
     /// those of the [late inodes](Header::late_inodes).
     PagesWentInTime,
+    /// Set while a successor is putting the kernel's sizes right, so that the watchdog hides no more ends.
+    EndsStay,
+    /// How many of the watchdog's children may be hiding one.
+    Hiders,
 }
 
 /// The header, which any thread or forked process may use.
@@ -77,6 +81,11 @@ impl Header {
     /// Writes one.
     pub fn set(self, field: Field, value: u64) {
         self.0[field as usize].store(value, Release);
+    }
+
+    /// For a word that two processes change.
+    pub fn word(self, field: Field) -> &'static AtomicU64 {
+        &self.0[field as usize]
     }
 
     /// The exceptions to [`Field::PagesWentInTime`], with zeros between them. Once that is set, they only get fewer.

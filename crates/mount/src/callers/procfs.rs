@@ -183,6 +183,11 @@ pub fn is_runnable(thread: u32) -> bool {
     matches!(read_state(thread), Some((b'R', _)))
 }
 
+/// Whether a signal or a debugger has stopped `thread`. It allocates nothing.
+pub fn is_stopped(thread: u32) -> bool {
+    matches!(read_state(thread), Some((b'T' | b't', _)))
+}
+
 fn may_have_yet_to_run(state: Option<(u8, [u64; 2])>, began: Instant, first_ticks: &mut Option<u64>) -> bool {
     match state {
         Some((b'R', [user, system])) => user + system < *first_ticks.get_or_insert(user + system) + 2,

@@ -38,9 +38,11 @@ pub enum List {
     Clean,
     /// The other inodes that have pages.
     Writable,
+    /// Those whose ends are hidden until a successor comes.
+    Ends,
 }
 
-const LISTS: usize = 4;
+const LISTS: usize = 5;
 
 /// What the watchdog reads.
 pub struct Notices {
@@ -52,6 +54,9 @@ pub struct Notices {
     lists: [Places; LISTS],
     /// The thread of each seek.
     seekers: [AtomicU32; PLACES],
+    /// The low half of each size in [`List::Ends`].
+    sizes: [AtomicU32; PLACES],
+    has_hidden_ends: AtomicBool,
 }
 
 struct Places {
@@ -102,6 +107,12 @@ impl Board {
             .inspect(|Posted(.., place)| self.notices.seekers[*place].store(thread, SeqCst))
     }
 
+    /// Says that the end of `inode` is at `size`, and may be hidden.
+    pub fn post_end(self: &Rc<Self>, inode: NodeId, size: u64) -> Option<Posted> {
+        self.post(List::Ends, inode)
+            .inspect(|Posted(.., place)| self.notices.sizes[*place].store(size as u32, SeqCst))
+    }
+
     /// `None` if the list is full.
     pub fn post(self: &Rc<Self>, list: List, inode: NodeId) -> Option<Posted> {
         let Places { used, inodes } = self.notices.list(list);
@@ -148,6 +159,20 @@ impl Notices {
 
     pub fn inode_at(&self, list: List, place: u64) -> Option<NodeId> {
         Some(self.list(list).inodes[place as usize].load(SeqCst)).filter(|id| *id != 0).map(NodeId)
+    }
+
+    pub fn low_half_of_size(&self, place: u64) -> u32 {
+        self.sizes[place as usize].load(SeqCst)
+    }
+
+    /// Says that ends are about to be hidden, after which the node must not go on. False if it has a lease again.
+    pub fn begin_hiding(&self) -> bool {
+        self.has_hidden_ends.store(true, SeqCst);
+        self.lease_end() <= allmend_env::now()
+    }
+
+    pub fn has_hidden_ends(&self) -> bool {
+        self.has_hidden_ends.load(SeqCst)
     }
 
     pub fn has_seeks(&self) -> bool {

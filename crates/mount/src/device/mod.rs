@@ -436,6 +436,10 @@ impl Kernel for Device {
         Some(Box::new(self.board.post(List::Open, inode)?))
     }
 
+    fn post_end(&self, inode: NodeId, size: u64) -> Option<Posted> {
+        Some(Box::new(self.board.post_end(inode, size)?))
+    }
+
     fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted> {
         Some(Box::new(self.board.post_seek(inode, thread)?))
     }

@@ -9,6 +9,7 @@ use std::io;
 use std::os::fd::AsFd;
 use std::path::Path;
 use std::rc::Rc;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep, sleep_until, spawn};
@@ -73,6 +74,7 @@ impl Heir {
             sleep(POLL).await;
         }
         header.set(Field::Reader, std::process::id().into());
+        header.set(Field::EndsStay, 0);
         threads::reserve()?;
         // Before it joins: a fork stops every thread, and a member keeps locks for others.
         threads::spawn_blocking(probe).await??;
@@ -124,6 +126,19 @@ impl Heir {
         while let Ok(Some(request)) = self.device.receive().await {
             self.hold(request);
         }
+    }
+
+    /// Returns once the last watchdog can raise no size any more.
+    pub(crate) async fn keep_ends(&self) -> io::Result<()> {
+        let (header, began) = (self.tables.header, now());
+        header.word(Field::EndsStay).store(1, SeqCst);
+        while header.word(Field::Hiders).load(SeqCst) != 0 {
+            if began.elapsed() > WATCHDOG_MAX {
+                return Err(io::Error::other("the last node's watchdog may yet change the size of a file"));
+            }
+            sleep(POLL).await;
+        }
+        Ok(())
     }
 
     /// Every request that an earlier node had read, and those that have come since.

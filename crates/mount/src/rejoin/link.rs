@@ -170,6 +170,7 @@ impl Link {
     pub(crate) fn begin_serving(&self, adapter: &Adapter) {
         // In this order, or a crash between the two would pair the evidence of one node with the pages of the next.
         self.header.set(Field::Server, std::process::id().into());
+        self.header.set(Field::EndsStay, 0);
         adapter.begin_serving();
         self.channel.send(&Message::Serving, &[]);
     }

@@ -9,7 +9,6 @@ use std::time::Duration;
 use std::{ptr, thread};
 
 use allmend_env::now;
-use allmend_fuse::LAST_SIZE;
 use allmend_fuse::protocol::abi::{
     self, InHeader, InvalidateEntryOut, InvalidateInodeOut, NodeId, Opcode, OutHeader, REQUEST_BYTES_MAX,
     StoreOut,
@@ -49,9 +48,15 @@ impl Messenger<'_> {
         _ = rustix::io::writev(self.0, &[header.as_bytes(), head.as_bytes(), b"-\0"].map(IoSlice::new));
     }
 
-    /// As `Notification::RaiseSize`, to [`LAST_SIZE`].
-    pub fn hide_end(self, inode: NodeId) {
-        let body = StoreOut { node: inode.0, offset: LAST_SIZE - 1, size: 1, ..Default::default() };
+    /// Makes the kernel ask before it shows the attributes again. It leaves the pages alone.
+    pub fn expire_attributes(self, inode: NodeId) {
+        let body = InvalidateInodeOut { node: inode.0, offset: -1, len: 0 };
+        self.send(abi::NOTIFY_INVALIDATE_INODE, 0, body.as_bytes());
+    }
+
+    /// As `Notification::RaiseSize`.
+    pub fn raise_size(self, inode: NodeId, size: u64) {
+        let body = StoreOut { node: inode.0, offset: size - 1, size: 1, ..Default::default() };
         let header = OutHeader::before(size_of_val(&body) + 1, abi::NOTIFY_STORE, 0);
         let part =
             |bytes: &[u8]| libc::iovec { iov_base: bytes.as_ptr().cast_mut().cast(), iov_len: bytes.len() };

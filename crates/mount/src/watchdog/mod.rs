@@ -5,7 +5,8 @@
 //!
 //! **While the node is silent, it lets the last unmount through,** which on a block device would wait for the node.
 //!
-//! **If the mount outlives its node,** it goes on with those two until a successor serves (`relief`).
+//! **If the mount outlives its node,** it goes on with those two until a successor serves (`relief`), and hides the `ends`
+//! of files. It kills a node that has been fenced and hangs.
 //!
 //! **When the node ends** otherwise, it does the same, and raises those files' sizes. So a `splice` sends a request, and fails, where
 //! it would find an end that other nodes have since moved. A seek that the node has answered is first left to read the
@@ -21,6 +22,7 @@
 #![allow(unsafe_code)]
 
 mod combing;
+mod ends;
 pub mod gate;
 mod leases;
 mod locker;
@@ -74,6 +76,10 @@ impl Watchdog {
             // undo the evidence that they went in time.
             let end = if rejoins && end <= now() { end.min(board.notices().lease_end()) } else { end };
             board.set_lease(end, drop_time > Timing::DROP_TIME_FREE);
+            if board.notices().has_hidden_ends() && end > now() {
+                // The watchdog has been told of a fence, and has changed sizes that this node would go by.
+                _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
+            }
         });
         let listener = listen(cluster).inspect_err(|error| {
             tracing::warn!(
@@ -92,6 +98,7 @@ impl Watchdog {
             has_answered: false.into(),
             oldest_kernel: options.oldest_kernel,
             relief,
+            lost_at: None.into(),
             punctuality: Default::default(),
         };
         // SAFETY: the child makes only async-signal-safe calls and never returns.

@@ -5,19 +5,20 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
-use std::io::Write;
-use std::net::TcpListener;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::fd::{AsRawFd, BorrowedFd, RawFd};
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 use std::{mem, ptr, thread};
 
-use allmend_cluster::Timing;
+use allmend_cluster::{Timing, notice_of_fence};
 use allmend_env::{Instant, now};
-use allmend_fuse::WAIT_FOR_UNSEEN;
 use allmend_fuse::protocol::abi::NodeId;
+use allmend_fuse::tables::LATE_MAX;
+use allmend_fuse::{LAST_SIZE, WAIT_FOR_UNSEEN};
 
-use crate::callers::procfs::block_until_run;
+use crate::callers::procfs::{block_until_run, is_stopped};
 use crate::device::board::{List, Notices, SharedMemory};
 use crate::watchdog::combing::comb;
 use crate::watchdog::gate::Gate;
@@ -47,6 +48,9 @@ const NUMBERS_AT_ONCE: u64 = 1 << 14;
 
 const ANSWERS_AT_ONCE: usize = 64;
 
+/// A fenced node that runs for this long without ending hangs, and keeps its successor away.
+const ENDING_MAX: Duration = Duration::from_secs(10);
+
 /// What the process has of its node.
 pub struct Watch<'a> {
     pub node: libc::pid_t,
@@ -64,6 +68,8 @@ pub struct Watch<'a> {
     pub oldest_kernel: bool,
     /// Set if the mount is to outlive the node.
     pub relief: Option<Relief<'a>>,
+    /// When such a node was found to have ended, or to have been fenced.
+    pub lost_at: Cell<Option<Instant>>,
     pub punctuality: Punctuality,
 }
 
@@ -81,6 +87,7 @@ impl Watch<'_> {
         };
         let was_killed = self.watch_lease(|pause| {
             let_unmount_through();
+            self.end_hung_node();
             // SAFETY: a plain system call.
             let is_orphan = unsafe { libc::getppid() } != self.node;
             let signal = await_signal(&[has_ended(), died()], if is_orphan { Duration::ZERO } else { pause });
@@ -89,6 +96,7 @@ impl Watch<'_> {
         self.punctuality.note_lease(self.notices.lease_end());
         self.notices.end_lease();
         if let Some(relief) = self.relief.filter(|_| was_killed) {
+            self.lost_at.set(Some(now()));
             let is_relieved = self.watch_lease(|pause| {
                 let_unmount_through();
                 relief.wait(self.node, self.notices, &self.punctuality, pause)
@@ -96,7 +104,7 @@ impl Watch<'_> {
             if is_relieved {
                 self.close_gate();
                 // The successor has dropped the pages.
-                self.stay_behind(&Sweep::new(self.notices, &[], &|_| true, &|| -1));
+                self.stay_behind(&Sweep::new(self.notices, &[], &|_, _| true, &|| -1));
                 // SAFETY: it ends the process.
                 unsafe { libc::_exit(0) }
             }
@@ -109,6 +117,19 @@ impl Watch<'_> {
         self.wind_up(was_killed);
         // SAFETY: it ends the process.
         unsafe { libc::_exit(0) }
+    }
+
+    /// One that somebody has stopped is left alone, and gets the whole time again.
+    fn end_hung_node(&self) {
+        let Some(since) = self.lost_at.get() else { return };
+        if is_stopped(self.node as u32) {
+            self.lost_at.set(Some(now()));
+        } else if since.elapsed() > ENDING_MAX
+            && self.notices.lease_end() <= now()
+            && let Some(node) = rustix::process::getppid().filter(|it| it.as_raw_pid() == self.node)
+        {
+            _ = rustix::process::kill_process(node, rustix::process::Signal::KILL);
+        }
     }
 
     fn set_up_process(&self, ready: RawFd) {
@@ -149,8 +170,24 @@ impl Watch<'_> {
 
     /// Shuts the gate and drops the pages whenever the lease is out, until `wait` has a result. That is told how long it may take.
     fn watch_lease<T>(&self, wait: impl Fn(Duration) -> Option<T>) -> T {
-        let (drop_pages, fork) = (|inode| self.kernel.drop_pages(inode), || self.fork());
+        let (drop_pages, fork) = (|inode, _| self.kernel.drop_pages(inode), || self.fork());
         let (mut lapse, mut pause) = (None::<(Instant, _, _)>, Duration::ZERO);
+        let (with_pages, unseen_until) = (Cell::new([0; LATE_MAX]), Cell::default());
+        // A seek that has found the attributes valid has the inode's lock until it has read the size.
+        let expire = |inode, _| {
+            self.kernel.expire_attributes(inode);
+            self.kernel.await_lock(inode);
+            true
+        };
+        let hide_end = |inode: NodeId, place| {
+            // Its last page would show zeros past the end. If such a file changes, the successor bars its holders.
+            if !with_pages.get().contains(&inode.0) {
+                self.outlast_seeks(inode, unseen_until.get());
+                self.hide_end_for_successor(inode, place);
+            }
+            true
+        };
+        let mut hiding = None;
         loop {
             if let Some(result) = wait(pause) {
                 return result;
@@ -160,7 +197,8 @@ impl Watch<'_> {
             lapse.take_if(|(since, ..)| *since != end);
             pause = end.saturating_duration_since(now());
             if !pause.is_zero() {
-                self.answer(false);
+                hiding = None;
+                self.answer_with(false, false);
                 // The node may cut it short.
                 pause = pause.min(Timing::LEASE);
                 continue;
@@ -176,9 +214,35 @@ impl Watch<'_> {
             sweep.advance(|inode| combers.iter().for_each(|combers| self.comb_file(inode, combers)));
             let are_gone = sweep.is_done() && self.notices.lease_end() == end;
             self.punctuality.note_pages(sweep.last_files().filter(|_| self.notices.lease_end() == end));
-            self.answer(are_gone);
-            pause = if sweep.is_done() || sweep.asleep_for() > Timing::LEASE { SILENT_POLL } else { STEP };
+            let is_hiding = self.must_hide_ends() && {
+                let [locks, ends] = hiding.get_or_insert_with(|| {
+                    unseen_until.set(now() + WAIT_FOR_UNSEEN);
+                    let sweep = |work| Sweep::new(self.notices, &[List::Ends], work, &fork);
+                    [sweep(&expire), sweep(&hide_end)]
+                });
+                let is_over = |sweep: &mut Sweep| {
+                    sweep.advance(|_| {});
+                    sweep.blocked_files().is_some()
+                };
+                let has_dropped = sweep.blocked_files().inspect(|left| with_pages.set(*left)).is_some();
+                !(has_dropped && is_over(locks) && is_over(ends))
+            };
+            // A successor that dies may have put some sizes right.
+            hiding.take_if(|_| !self.must_hide_ends());
+            self.answer_with(are_gone, !is_hiding);
+            let is_at_rest =
+                sweep.is_done() && !is_hiding || !sweep.is_done() && sweep.asleep_for() > Timing::LEASE;
+            pause = if is_at_rest { SILENT_POLL } else { STEP };
         }
+    }
+
+    /// Returns once each seek in `inode` that the node has answered has read the size. One wait, `unseen_until` then, does for
+    /// all those from other PID namespaces, of which the board can have thousands.
+    fn outlast_seeks(&self, inode: NodeId, unseen_until: Instant) {
+        self.notices.outlast_seeks(inode, |thread| match thread {
+            0 => thread::sleep(unseen_until.saturating_duration_since(now())),
+            _ => block_until_run(thread),
+        });
     }
 
     /// Starts a child that ends the connection when the last mount has gone, as the kernel itself does for a plain mount. It
@@ -209,20 +273,16 @@ impl Watch<'_> {
         self.gate.get().inspect(|gate| gate.shut());
         let has_all_requests = !self.oldest_kernel && kernel.resend_requests();
         let (unseen_until, has_gate) = (now() + WAIT_FOR_UNSEEN, self.gate.get().is_some());
-        let (drop_pages, fork) = (|inode| kernel.drop_pages(inode), || self.fork());
+        let (drop_pages, fork) = (|inode, _| kernel.drop_pages(inode), || self.fork());
         // In this order, or the last page would show zeros past the true end, and a seek the size that hides it.
-        let hide_end = |inode| {
+        let hide_end = |inode, _| {
             let is_heard = kernel.drop_pages(inode);
-            notices.outlast_seeks(inode, |thread| match thread {
-                // One wait does for all of these, of which the board can have thousands.
-                0 => thread::sleep(unseen_until.saturating_duration_since(now())),
-                _ => block_until_run(thread),
-            });
+            self.outlast_seeks(inode, unseen_until);
             // A seek that needed no request has that lock. So may a call that never ends, and only the gate can wait for that.
             if has_gate {
                 kernel.await_lock(inode);
             }
-            kernel.hide_end(inode);
+            kernel.raise_size(inode, LAST_SIZE);
             is_heard
         };
         let mut sweeps = [
@@ -299,9 +359,20 @@ impl Watch<'_> {
 
     /// Tells those who are asking whether the pages `are_gone`.
     fn answer(&self, are_gone: bool) {
+        self.answer_with(are_gone, true);
+    }
+
+    /// The same, and tells one who reports a fence whether the ends `are_hidden` as far as they can be.
+    fn answer_with(&self, are_gone: bool, are_hidden: bool) {
         let Some((listener, token)) = self.listener else { return };
+        let (until, are_hidden) = (now() + STEP, are_hidden && self.lost_at.get().is_some());
         for mut asker in listener.incoming().map_while(Result::ok).take(ANSWERS_AT_ONCE) {
-            self.has_answered.set(are_gone && asker.write_all(&token).is_ok());
+            if self.relief.is_some() && hear(&mut asker, until) == Some(notice_of_fence(token)) {
+                self.lost_at.update(|since| since.or(Some(now())));
+                _ = asker.write_all(&[are_hidden.into()]);
+            } else {
+                self.has_answered.set(are_gone && asker.write_all(&token).is_ok());
+            }
         }
     }
 
@@ -328,6 +399,13 @@ impl Watch<'_> {
         // SAFETY: this process never drops the gate, and no longer has a way to it.
         self.gate.take().inspect(|gate| _ = unsafe { libc::close(gate.0.as_raw_fd()) });
     }
+}
+
+/// What a `caller` says by that `time`.
+fn hear(caller: &mut TcpStream, time: Instant) -> Option<[u8; 16]> {
+    let (mut words, patience) = ([0; _], time.saturating_duration_since(now()));
+    caller.set_read_timeout(Some(patience)).or_else(|_| caller.set_nonblocking(true)).ok()?;
+    (caller.read(&mut words).ok()? == words.len()).then_some(words)
 }
 
 /// The signal by which a node says that it has ended.

@@ -13,9 +13,11 @@ use std::time::Duration;
 use allmend_env::{Crowd, Instant, failpoint, now, sleep, spawn, timeout};
 use allmend_fs::{Bequest, EXECUTE, TRUST_TIME};
 use futures::future::join_all;
+use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 
 use super::descriptors::Descriptor;
+use super::takeover::AT_ONCE;
 use super::{Phase, Succession};
 use crate::cache::inodes::Inode;
 use crate::cache::to_wire;
@@ -168,6 +170,14 @@ impl Adapter {
             return Ok(succession.descriptors.borrow().values().copied().collect());
         };
         let open = self.open_by_number(succession);
+        // The trustees keep extenders waiting for this.
+        let raise = async |inode: Rc<Inode>| {
+            if let Ok(attr) = self.fs.getattr(inode.file.id).await {
+                self.cache.raise_unless_current(&inode.file, attr.size).await;
+            }
+        };
+        let without_pages = self.handles.open_files().into_iter().filter(|inode| inode.filled.is_empty());
+        stream::iter(without_pages).for_each_concurrent(AT_ONCE, raise).await;
         let lost = self.fs.inherit(&bequest, |number| open.get(&number).map(|file| &file.handle)).await?;
         self.end_locks_of_dismissed(succession);
         Ok(lost.iter().filter_map(|number| succession.descriptors.borrow().get(number).copied()).collect())
