@@ -6,7 +6,7 @@
 
 It is what is left of [following moved directories](a-slow-node-follows-a-moved-directory-late.md). `..` is right in all of these.
 
-- A node that is paused, cut off or over half a second late has not heard of the move when the rename returns. `getcwd` and `/proc` show the old path until it has.
+- A node that is paused, cut off or over five seconds late has not heard of the move when the rename returns. `getcwd` and `/proc` show the old path until it has.
 - If two renames of directories cross, each node has 20 ms to follow and 20 ms to drop the dentries. One that is slower shows the old path until it has.
 - `getcwd` fails with `ENOENT` from a lookup of the old name until the dentry is back, and on a node that takes over 0.2 s to follow.
 - It fails until he enters again for whoever has entered by a second inode. A lookup gets one if the kernel cannot move the dentry twice running, or if its caller may not be traced.

@@ -215,6 +215,20 @@ fn a_directory_is_followed_while_jobs_keep_renaming_between_other_directories() 
 }
 
 #[test]
+fn a_rename_waits_for_a_node_that_is_slow_to_hear_or_to_follow() {
+    let farm = Farm::new(2);
+    farm.shell("mkdir -p 0/0/below");
+    let dir = enter(&farm, "0/below");
+    for (turn, delay) in ["fs.moved.begin sleep:700", "fuse.follow.begin sleep:1000"].iter().enumerate() {
+        farm.node(1).set_failpoints(delay);
+        rename(&farm, &turn.to_string(), &(turn + 1).to_string());
+        assert_eq!(path_of(&dir), farm.path(1, format!("{}/below", turn + 1)), "{delay}");
+    }
+    drop(dir);
+    farm.finish();
+}
+
+#[test]
 fn whoever_enters_a_directory_before_its_node_has_followed_has_its_path_too() {
     let farm = Farm::new(2);
     farm.shell("cd 0; mkdir -p old/dir/inner new");

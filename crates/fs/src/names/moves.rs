@@ -17,7 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::{Channel, Standing, View};
-use allmend_env::{failpoint, reached, sleep, spawn, timeout};
+use allmend_env::{failpoint, now, reached, sleep, spawn, timeout};
 use allmend_format::{Feature, FileId, NodeId};
 use bytes::Bytes;
 use futures::FutureExt;
@@ -33,11 +33,13 @@ const PROMPT: Duration = Duration::from_millis(5);
 /// If the keepers have not said by then who is present, all nodes are told.
 const LISTING_MAX: Duration = Duration::from_millis(100);
 
-/// How long a node that is present may take to say whether its kernel has followed.
-const PATIENCE: Duration = Duration::from_millis(500);
+/// How long a node that is present, and not silent, may take to say whether its kernel has followed.
+const PATIENCE: Duration = Duration::from_secs(5);
 
-/// How often one that is still at it is asked.
-const ASKS_MAX: usize = 10;
+/// For how long one that is still at it is asked again, and after what pause. There must be a limit, since the rename keeps
+/// locks of its own kernel, for which that node may be waiting.
+const FOLLOWING_MAX: Duration = Duration::from_secs(15);
+const ASK_PAUSE: Duration = Duration::from_millis(2);
 
 /// A rename that fails says no more, so only this many of a node's intentions are kept.
 const INTENTIONS_MAX: usize = 256;
@@ -128,7 +130,8 @@ impl Fs {
     async fn tell(&self, node: NodeId, channel: Channel, news: &Bytes) -> bool {
         let overdue = &self.directories.moves.overdue;
         let is_silent = |view: &Rc<View>| view.standing(node).is_none_or(Standing::is_silent);
-        for _ in 0..ASKS_MAX {
+        let began = now();
+        while began.elapsed() < FOLLOWING_MAX {
             let (mut answer, mut views) =
                 (Box::pin(self.cluster.call(node, channel, news.clone())), self.cluster.views());
             if overdue.borrow().contains(&node) {
@@ -140,7 +143,7 @@ impl Fs {
                 _ = views.wait_for(is_silent) => return false,
             };
             match heard {
-                Ok(Ok(answer)) if postcard::from_bytes(&answer) == Ok(false) => {}
+                Ok(Ok(answer)) if postcard::from_bytes(&answer) == Ok(false) => sleep(ASK_PAUSE).await,
                 Ok(_) => return true,
                 Err(_) => {
                     reached("a node was slow to hear that a directory had moved");

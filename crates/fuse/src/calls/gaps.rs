@@ -8,6 +8,8 @@
 //!
 //! This only delays replies, so a wrong guess costs time and nothing else. And it delays them only while calls there keep
 //! ending: if one slow call has the lock, no gap would help.
+//!
+//! A busy machine may take long over each walk. So no gap ends by the clock alone: the node must have had its tries.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -31,40 +33,74 @@ const QUIET: Duration = Duration::from_millis(20);
 const EFFORT: Duration = Duration::from_secs(1);
 const PERIOD: Duration = Duration::from_secs(10);
 
+/// The first period's effort lasts for at least so many tries.
+const EFFORT_TRIES: u32 = 100;
+
+/// Of so many tries since a call ended, the last has begun after it.
+const TRIES_IN_A_GAP: u32 = 2;
+
+/// How long a gap waits for those. The walk may need a lock of the very call that is held back.
+const TRIES_WITHIN: Duration = Duration::from_secs(1);
+
+/// After so many tries during which no call has ended, it is one slow call that has the lock.
+const TRIES_IN_VAIN: u32 = 32;
+
 #[derive(Default)]
 pub struct Gaps(RefCell<State>);
 
 #[derive(Default)]
 struct State {
-    /// The inodes that the kernel has failed to move: the directory that each is in, and when it first failed.
-    thwarted: FxHashMap<NodeId, (NodeId, Instant)>,
+    /// The inodes that the kernel has failed to move.
+    thwarted: FxHashMap<NodeId, Thwarted>,
     /// The directories in which calls have been in their way.
     queues: FxHashMap<NodeId, Queue>,
     /// The threads that have no such lock at their next check: they have ended a call, or just reached the directory.
     outside: FxHashSet<u32>,
 }
 
+struct Thwarted {
+    parent: NodeId,
+    since: Instant,
+    tries: u32,
+    /// Those since a call in its way last ended.
+    tries_in_vain: u32,
+}
+
+impl Thwarted {
+    fn deserves_gap(&self) -> bool {
+        self.tries < EFFORT_TRIES || self.since.elapsed().as_secs() % PERIOD.as_secs() < EFFORT.as_secs()
+    }
+}
+
 #[derive(Default)]
 struct Queue {
     closed_until: Instant,
+    /// The tries for which it stays closed after that.
+    tries_due: u32,
     /// Whoever has last looked a name up there, and so probably has the lock.
     head: Option<u32>,
 }
 
-impl State {
-    /// Until when a gap may be made for the inodes in `dir`, or for any.
-    fn effort_end(&self, dir: Option<NodeId>) -> Option<Instant> {
-        let end =
-            |since: Instant| since + PERIOD * (since.elapsed().as_secs() / PERIOD.as_secs()) as u32 + EFFORT;
-        let concerned = self.thwarted.values().filter(|(parent, _)| dir.is_none_or(|dir| dir == *parent));
-        concerned.map(|(_, since)| end(*since)).max().filter(|end| now() < *end)
+impl Queue {
+    fn is_closed(&self) -> bool {
+        now() < self.closed_until || self.tries_due > 0 && now() < self.closed_until + TRIES_WITHIN
     }
 }
 
 impl Gaps {
-    /// Asks for a gap in which to move `inode` out of `parent`.
+    /// Notes a try that has failed, and asks for a gap in which to move `inode` out of `parent`.
     pub fn want(&self, inode: NodeId, parent: NodeId) {
-        self.0.borrow_mut().thwarted.entry(inode).or_insert((parent, now())).0 = parent;
+        let mut state = self.0.borrow_mut();
+        let new = Thwarted { parent, since: now(), tries: 0, tries_in_vain: 0 };
+        let it = state.thwarted.entry(inode).or_insert(new);
+        (it.parent, it.tries, it.tries_in_vain) =
+            (parent, it.tries.saturating_add(1), it.tries_in_vain.saturating_add(1));
+        state.queues.values_mut().for_each(|queue| queue.tries_due = queue.tries_due.saturating_sub(1));
+    }
+
+    /// Whether one slow call keeps `inode` from moving.
+    pub fn is_stuck(&self, inode: NodeId) -> bool {
+        self.0.borrow().thwarted.get(&inode).is_some_and(|it| it.tries_in_vain >= TRIES_IN_VAIN)
     }
 
     /// Says that `inode` needs none any more.
@@ -82,7 +118,7 @@ impl Gaps {
 
     /// Whether any calls are being held back.
     pub fn are_being_made(&self) -> bool {
-        self.0.borrow().queues.values().any(|queue| now() < queue.closed_until)
+        self.0.borrow().queues.values().any(Queue::is_closed)
     }
 
     fn track(&self, thread: u32, opcode: Opcode, answer: &Answer) {
@@ -104,7 +140,7 @@ impl Gaps {
     }
 
     fn holds_back(&self, dir: NodeId, thread: u32) -> bool {
-        let is_closed = |queue: &Queue| now() < queue.closed_until && queue.head != Some(thread);
+        let is_closed = |queue: &Queue| queue.is_closed() && queue.head != Some(thread);
         self.0.borrow().queues.get(&dir).is_some_and(is_closed)
     }
 }
@@ -136,16 +172,24 @@ impl Adapter {
             return;
         }
         let mut state = self.following.gaps.0.borrow_mut();
-        let Some(effort_end) = state.effort_end((!changes_parent).then_some(dir)) else { return };
+        let mut is_wanted = false;
+        for thwarted in state.thwarted.values_mut().filter(|it| changes_parent || it.parent == dir) {
+            thwarted.tries_in_vain = 0;
+            is_wanted |= thwarted.deserves_gap();
+        }
+        if !is_wanted {
+            return;
+        }
         let queue = state.queues.entry(dir).or_default();
-        queue.closed_until = queue.closed_until.max(effort_end.min(now() + QUIET + 2 * took));
+        queue.closed_until = queue.closed_until.max(now() + QUIET + (2 * took).min(EFFORT));
+        queue.tries_due = TRIES_IN_A_GAP;
         queue.head = (opcode == Lookup).then_some(thread);
         if opcode != Lookup {
             self.sightings.clear(thread);
         }
         // With timeouts the kernel would reach the directory and check it without asking.
         if let Ok(dir) = self.inode(dir)
-            && dir.attributes.no_timeout_until.replace(queue.closed_until) <= now()
+            && dir.attributes.no_timeout_until.replace(queue.closed_until + TRIES_WITHIN) <= now()
         {
             self.cache.try_expire(&dir);
             self.cache.doubt_names_of(&dir.file, |_| true);

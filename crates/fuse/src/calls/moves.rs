@@ -265,9 +265,11 @@ impl Adapter {
         }
         let mut strays = self.strays(place.dir, Some(&place));
         strays.retain(|inode| self.place(inode).as_ref() != Some(&place));
+        // They were hidden at an earlier question, and no wait will bring them further.
+        let are_stuck = !strays.is_empty() && strays.iter().all(|it| self.following.gaps.is_stuck(it.id));
         let hide = |inode| spawn(self.clone().hide_until_followed(inode));
         _ = timeout(CROSSED, join_all(strays.into_iter().map(hide))).await;
-        is_crossed()
+        is_crossed() || are_stuck
     }
 
     /// The inodes of `dir` that may not be at `place`.
