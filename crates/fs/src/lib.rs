@@ -83,7 +83,7 @@ pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;
 pub use mkfs::{find_occupant, mkfs, mkfs_for, read_either_place, read_superblock};
 pub use mount::Config;
-pub use names::{LINKS_MAX, NewName, Place};
+pub use names::{Bookmark, LINKS_MAX, NewName, Place};
 pub use permissions::{
     ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, TO_APPEND, User, WRITE,
 };

@@ -10,7 +10,7 @@ use allmend_format::item::{CONTENT, DirEntry};
 use crate::inode::Shared;
 use crate::inode::tree::Tree;
 use crate::silent::restart_if_void;
-use crate::{Fs, Listed, Result};
+use crate::{Bookmark, Fs, Listed, Result};
 
 impl Fs {
     /// Shows `take` the names in `dir` from position `from` on, until it returns false, and says how
@@ -19,6 +19,17 @@ impl Fs {
         &self,
         dir: FileId,
         from: u64,
+        take: impl FnMut(Listed<'_>) -> bool,
+    ) -> Result<Instant> {
+        self.list_on(dir, from, &Bookmark::default(), take).await
+    }
+
+    /// The same, for one of the calls that make up the listing whose `bookmark` this is.
+    pub async fn list_on(
+        &self,
+        dir: FileId,
+        from: u64,
+        bookmark: &Bookmark,
         mut take: impl FnMut(Listed<'_>) -> bool,
     ) -> Result<Instant> {
         let mut next = from;
@@ -28,21 +39,32 @@ impl Fs {
                 next = listed.next;
                 take(listed)
             };
-            self.list_once(dir, start, take)
+            self.list_once(dir, start, bookmark, take)
                 .await
                 .map(|valid_until| if start == from { valid_until } else { Instant::ZERO })
         })
         .await
     }
 
+    /// Whether `dir` has no name but `.` and `..`.
+    pub async fn is_empty(&self, dir: FileId) -> Result<bool> {
+        let mut is_empty = true;
+        let note = |_: Listed<'_>| {
+            is_empty = false;
+            false
+        };
+        self.list(dir, 2, note).await.map(|_| is_empty)
+    }
+
     async fn list_once(
         &self,
         dir: FileId,
         from: u64,
+        bookmark: &Bookmark,
         mut take: impl FnMut(Listed<'_>) -> bool,
     ) -> Result<Instant> {
         self.provisionally(async |provisional| {
-            let rest = self.list_owned(provisional, dir, from, &mut take).await?;
+            let rest = self.list_owned(provisional, dir, from, bookmark, &mut take).await?;
             if from == 0 {
                 self.note_listing(dir);
             }

@@ -32,6 +32,7 @@ pub(crate) use self::relink::Terms;
 pub(crate) use entries::check_name;
 pub use make::LINKS_MAX;
 pub use moves::Place;
+pub use owner::Bookmark;
 pub use owner::NewName;
 
 /// What a node knows of directories, besides the inodes whose locks it has.

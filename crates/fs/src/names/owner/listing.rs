@@ -3,10 +3,12 @@
 //! A copy is no lease: each listing begins with a question, which names the copy's version. The owner answers with
 //! the entries that have changed since, if its log reaches back that far. The later calls of that listing go on in the
 //! copy. That is as good as the directory, since names that come or go during a listing may or may not show.
+//! Only its [`Bookmark`] makes a call a later one. A position says nothing of when its listing began, or on which node.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::ops::ControlFlow;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
+use std::time::Duration;
 
 use allmend_cluster::Channel;
 use allmend_env as env;
@@ -34,8 +36,27 @@ const PART_BYTES: usize = 48 << 10;
 const COPIES_MAX: usize = 1024;
 const COPIES_BYTES_MAX: usize = 32 << 20;
 
-/// How many listings of one directory can be under way in its copy.
-const STOPS_MAX: usize = 16;
+/// A listing asks again after this long, since a file server may keep one descriptor for all its clients.
+const BOOKMARK_AGE_MAX: Duration = Duration::from_millis(100);
+
+/// Where one listing has stopped, so that it can go on without asking the directory's owner again.
+#[derive(Default)]
+pub struct Bookmark(Cell<Option<Stop>>);
+
+struct Stop {
+    /// A copy that has been brought up to date during the listing, and when that was asked for.
+    copy: Weak<RefCell<DirCopy>>,
+    asked_at: env::Instant,
+    position: u64,
+}
+
+impl Stop {
+    fn leads_on(&self, copy: &Rc<RefCell<DirCopy>>, from: u64) -> bool {
+        self.position == from
+            && self.copy.as_ptr() == Rc::as_ptr(copy)
+            && self.asked_at.elapsed() < BOOKMARK_AGE_MAX
+    }
+}
 
 /// This node's copies.
 pub struct Listings(RefCell<LruCache<FileId, Rc<RefCell<DirCopy>>, FxBuildHasher>>);
@@ -44,8 +65,6 @@ pub struct Listings(RefCell<LruCache<FileId, Rc<RefCell<DirCopy>>, FxBuildHasher
 struct DirCopy {
     /// The directory's version, and all its names then. `None` until the first answer.
     names: Option<(u64, Bytes)>,
-    /// The positions from which listings will go on.
-    stops: Vec<u64>,
 }
 
 impl Default for Listings {
@@ -155,6 +174,7 @@ impl Fs {
         provisional: &Provisional<'_>,
         dir: FileId,
         mut from: u64,
+        bookmark: &Bookmark,
         mut take: impl FnMut(Listed<'_>) -> bool,
     ) -> Result<Option<(Shared, u64)>> {
         let listings = &self.directories.listings;
@@ -167,9 +187,9 @@ impl Fs {
             }
             let copy = if self.is_owned_elsewhere(dir) { listings.of(dir) } else { Rc::default() };
             let old = copy.borrow().names.clone();
-            let stop = copy.borrow().stops.iter().position(|stop| *stop == from);
-            let (version, names) = if let Some((stop, old)) = stop.zip(old.clone()) {
-                copy.borrow_mut().stops.remove(stop);
+            let stop = bookmark.0.take().filter(|stop| stop.leads_on(&copy, from));
+            let asked_at = stop.as_ref().map_or_else(env::now, |stop| stop.asked_at);
+            let (version, names) = if let Some(old) = stop.and(old.clone()) {
                 old
             } else {
                 let question = List { from, version: old.as_ref().map(|old| old.0) };
@@ -192,17 +212,14 @@ impl Fs {
                     }
                 }
             };
-            let mut copy = copy.borrow_mut();
-            if copy.names.as_ref().is_none_or(|(kept, _)| *kept < version) {
-                copy.names = Some((version, names.clone()));
+            if copy.borrow().names.as_ref().is_none_or(|(kept, _)| *kept < version) {
+                copy.borrow_mut().names = Some((version, names.clone()));
             }
             let start = from;
             let mut rest = unpack(&names).skip_while(|listed| listed.next <= start);
             if !rest.all(|listed| take(listed).then(|| from = listed.next).is_some()) && from > 0 {
-                copy.stops.truncate(STOPS_MAX - 1);
-                copy.stops.insert(0, from);
+                bookmark.0.set(Some(Stop { copy: Rc::downgrade(&copy), asked_at, position: from }));
             }
-            drop(copy);
             if old.is_none_or(|old| old.1.len().max(1).ilog2() < names.len().max(1).ilog2()) {
                 listings.trim();
             }

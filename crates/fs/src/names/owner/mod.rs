@@ -40,6 +40,7 @@ pub(super) use asker::Asker;
 pub(super) use convoy::Convoys;
 pub(super) use forward::Call;
 pub(super) use hush::Hushes;
+pub use listing::Bookmark;
 pub(super) use listing::Listings;
 pub(super) use ownership::Spread;
 pub(super) use pending_request::{Order, PendingRequests};

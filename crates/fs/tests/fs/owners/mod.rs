@@ -6,6 +6,7 @@ mod costs;
 mod deaths;
 mod durability;
 mod killing;
+mod listings;
 mod ownership;
 mod passing;
 mod permissions;
