@@ -419,3 +419,31 @@ fn a_second_try_moves_the_directory_that_has_replaced_its_source() {
     assert!(farm.path(0, "to/dir/mark").exists());
     farm.finish();
 }
+
+#[test]
+fn a_rename_that_is_sent_back_and_then_refused_leaves_the_mounts_in_its_target() {
+    let farm = Farm::new(1);
+    let path = |name| farm.path(0, name);
+    fs::create_dir(path("mine")).unwrap();
+    // This thread's last lookup finds a source that another job then replaces, and whose successor is trusted.
+    assert!(path("mine").exists());
+    farm.shell("cd 0; mv mine old; mkdir -p mine env/scratch; sleep 0.3; stat mine mine");
+    farm.shell(
+        "cd 0/env; mount -t tmpfs none scratch; touch scratch/work; sleep 0.5; stat ../env/scratch/work",
+    );
+    assert_eq!(sys::rename(path("mine"), path("env")), Err(Errno::NOTEMPTY));
+    farm.shell("stat 0/env/scratch/work; umount 0/env/scratch");
+    farm.finish();
+}
+
+#[test]
+fn a_removal_whose_second_try_finds_a_full_directory_says_so_though_it_is_overtaken_again() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p dir empty full/frames");
+    let remove = || sys::rmdir(farm.path(1, "dir"));
+    let rivals: [&dyn Fn(); 2] =
+        [&|| exchange(&farm, 0, "dir", "full"), &|| exchange(&farm, 0, "dir", "empty")];
+    assert_eq!(race(&farm, "remove", remove, &rivals), Err(Errno::NOTEMPTY));
+    farm.shell("cd 1; rmdir dir full empty/frames empty");
+    farm.finish();
+}

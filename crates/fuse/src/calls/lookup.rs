@@ -21,7 +21,7 @@ use super::names::in_directory;
 use super::overlays::InHand;
 use super::sightings::Sighting;
 use super::vacancies::Outcome;
-use super::{Adapter, Answer};
+use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::{Attributes, count, placeholder, to_wire};
 use crate::kernel::Purpose;
@@ -264,8 +264,13 @@ impl Adapter {
         request: &Request,
     ) -> bool {
         failpoint("fuse.lookup.found").await;
-        choice.is_private = self.retries.wants_private(request, name)
-            && !self.is_kept_from(&self.sender(request), parent.file.id, dir).await;
+        choice.is_private = self.retries.wants_private(request, name) && {
+            let refusal = self.expect_removable(&self.sender(request), parent.file.id, dir).await.err();
+            // One that has been removed already does not stay.
+            let refusal = refusal.filter(|error| !matches!(error, Error::Stale | Error::NotFound)).map(errno);
+            self.retries.note_refusal(request, name, refusal);
+            refusal.is_none()
+        };
         let is_open = choice.may_fetch.is_none() && !choice.is_private;
         let Some(stray) = is_open.then(|| self.stray_for(name, dir)).flatten() else { return false };
         choice.may_fetch = Some(self.may_fetch(&stray, name, request).await);
@@ -323,11 +328,11 @@ impl Adapter {
         }
     }
 
-    /// Whether `sender` lacks the right to take `victim` out of `dir`. A private inode costs the directory its dentry,
-    /// and with that its path and whatever is mounted on it, so such a caller must not get one.
-    async fn is_kept_from(&self, sender: &Sender<'_>, dir: FileId, victim: FileId) -> bool {
-        let Ok(dir) = self.fs.permissions(dir).await else { return false };
-        self.fs.permissions(victim).await.is_ok_and(|victim| dir.check_removal(sender, &victim).is_err())
+    /// Fails unless `sender` could take the directory `victim` out of `dir`. A private inode costs a directory its dentry, and
+    /// with that its path and whatever is mounted in it. So none is given for one that is going to stay.
+    async fn expect_removable(&self, sender: &Sender<'_>, dir: FileId, victim: FileId) -> Result<(), Error> {
+        self.fs.permissions(dir).await?.check_removal(sender, &self.fs.permissions(victim).await?)?;
+        self.fs.is_empty(victim).await?.then_some(()).ok_or(Error::NotEmpty)
     }
 
     async fn find(

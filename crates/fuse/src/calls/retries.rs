@@ -13,7 +13,8 @@
 //! `moves`). A walk that has got past that asks about that directory next, so any other request is a second try's.
 //!
 //! A removal or a rename is sent back if it would have the kernel mark a living directory dead (see
-//! `Adapter::doomed`). Its second try finds a *private* inode under that name, which may as well be dead.
+//! `Adapter::doomed`). Its second try finds a *private* inode under that name, which may as well be dead. But if that
+//! directory could not be removed, it keeps its inode. Should it be displaced too, the call fails as it would have at that lookup.
 //!
 //! A create is sent back if it meets a symbolic link, a FIFO or a stranger's file in a sticky directory, which the kernel
 //! must follow, open or judge by itself. If the name is empty again by then, its second try finds that *obstacle* all the
@@ -86,6 +87,8 @@ struct Target {
     spared: Vec<Name>,
     /// The last lookup, if no walk can go on from what it found.
     dead_end: Option<Name>,
+    /// Why the directory that was last found under such a name could not be removed.
+    refusal: Option<(Name, Errno)>,
 }
 
 impl Retries {
@@ -109,6 +112,22 @@ impl Retries {
         };
         self.is_retrying(request)
             && self.threads.borrow()[&request.header.thread].target.as_ref().is_some_and(is_for)
+    }
+
+    /// Notes what would keep the sender of `request` from removing the directory that it has found under `name`.
+    pub fn note_refusal(&self, request: &Request, name: &Name, refusal: Option<Errno>) {
+        let mut threads = self.threads.borrow_mut();
+        if let Some(target) = threads.get_mut(&request.header.thread).and_then(|it| it.target.as_mut()) {
+            target.refusal = refusal.map(|refusal| (name.clone(), refusal));
+        }
+    }
+
+    /// What has been noted so.
+    pub fn refusal(&self, request: &Request, name: &Name) -> Option<Errno> {
+        let threads = self.threads.borrow();
+        let retry = threads.get(&request.header.thread).filter(|_| request.header.thread != 0)?;
+        let (refused, refusal) = retry.target.as_ref()?.refusal.as_ref()?;
+        (refused == name).then_some(*refusal)
     }
 
     /// A request has come. If its thread's second try had arrived, a lookup belongs to the next call.
@@ -148,7 +167,7 @@ impl Retries {
     /// Sends back a call that was about to remove or replace `target`, and that has used `others` on its way.
     pub fn send_back(&self, request: &Request, target: &Name, others: impl Iterator<Item = Name>) -> Errno {
         let spared = others.filter(|other| other.1 == target.1 && other != target).collect();
-        let target = Some(Target { name: target.1.clone(), spared, dead_end: None });
+        let target = Some(Target { name: target.1.clone(), spared, dead_end: None, refusal: None });
         let retry = Retry::new(target, None);
         self.threads.borrow_mut().insert(request.header.thread, retry);
         Errno::STALE
