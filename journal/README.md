@@ -404,6 +404,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Ganesha acted as root for its clients](bugs/ganesha-acted-as-root.md)
 - [A garbled read made a sound volume count as damaged](bugs/garbled-read-counts-as-damage.md)
 - [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)
+- [A rename gave up on a node that was still following it](bugs/a-rename-gave-up-on-a-node-that-was-following.md)
 - [`allmend grow` fenced nodes that had been given longer](bugs/grow-fenced-paused-nodes.md)
 - [An interrupted repair did not say what it had removed](bugs/interrupted-repair-hides-loss.md)
 - [Space set aside past a file's size could not always be written](bugs/keep-size-space-says-enospc.md)
@@ -445,6 +446,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Before Linux 6.16, a queued page overwrote another node's write](bugs/queued-page-overwrote-a-write.md)
 - [A second of read errors on the table of bad sectors stopped every node](bugs/read-error-on-bad-sector-table-stops-all.md)
 - [Calls that are refused do harm](bugs/refused-calls-do-harm.md)
+- [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)
+- [A rename that failed detached the mounts in its target](bugs/a-failed-rename-detached-mounts.md)
+- [A resumed listing showed deleted names](bugs/a-resumed-listing-was-stale.md)
 - [On an array that refuses resets, a failover or a quick remount stopped the farm for 3 minutes](bugs/refused-reset-stops-the-farm.md)
 - [Removals and renames of directories said ESTALE or EBUSY](bugs/removals-and-renames-said-estale-or-ebusy.md)
 - [A removed directory says ESTALE to a caller outside the node's container](bugs/removed-directory-is-stale-outside-the-container.md)

@@ -5,6 +5,7 @@
 
 mod attributes;
 mod contents;
+mod futexes;
 mod gates;
 mod linking;
 mod mapping;

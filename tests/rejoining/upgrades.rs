@@ -57,6 +57,20 @@ say(lost)",
 }
 
 #[test]
+fn a_job_that_has_slept_on_a_mapped_semaphore_since_before_the_upgrade_is_woken_from_another_node() {
+    let rig = Rig::new(&[]);
+    rig.shell("head -c 4096 /dev/zero > 1/locks");
+    let map = "import ctypes; c, pages = ctypes.CDLL(None), mmap.mmap(os.open('locks', os.O_RDWR), 0)
+semaphore = ctypes.byref(ctypes.c_int.from_buffer(pages))";
+    let waiter =
+        rig.job(&format!("{map}; c.sem_init(semaphore, 1, 0); say('at half'); say(c.sem_wait(semaphore))"));
+    rig.upgrade();
+    rig.start_job(1, &format!("{map}; c.sem_post(semaphore)")).expect(&[]);
+    waiter.expect(&["0"]);
+    rig.finish();
+}
+
+#[test]
 fn a_lock_stays_with_its_job_while_others_wait_for_it() {
     let rig = Rig::new(&[]);
     ["whole", "range", "theirs"].iter().for_each(|name| rig.put(name, "x"));

@@ -100,6 +100,9 @@ impl Command {
 }
 
 fn main() -> ExitCode {
+    if let Some(code) = allmend_mount::main_of_waker() {
+        return code;
+    }
     let filter = EnvFilter::try_from_env(process::LOG_FILTER).unwrap_or_else(|_| EnvFilter::new("info"));
     tracing_subscriber::fmt()
         .with_env_filter(filter)

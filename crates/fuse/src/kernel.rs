@@ -1,5 +1,6 @@
 //! The seam between the adapter and a kernel. `allmend-mount` puts Linux behind it, and the simulator a model.
 
+use std::collections::BTreeSet;
 use std::hash::BuildHasher;
 use std::ops::Range;
 
@@ -305,6 +306,21 @@ pub trait Kernel {
         _parts: Vec<Range<u64>>,
     ) -> LocalBoxFuture<'static, Option<Holding>> {
         Box::pin(async { None })
+    }
+
+    /// Whether programs can wait on a futex at all.
+    fn has_futexes(&self) -> bool {
+        false
+    }
+
+    /// The futexes in the mount's files on which threads are waiting, each as the file's number and an offset.
+    fn futex_waits(&self) -> LocalBoxFuture<'static, BTreeSet<(u64, u64)>> {
+        Box::pin(async { BTreeSet::new() })
+    }
+
+    /// Wakes whoever waits at these `offsets` in `inode`. That fills their pages. False if it could not be done.
+    fn wake_futexes(&self, _inode: NodeId, _offsets: Vec<u64>) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { true })
     }
 
     /// The kernel holds back no write-back and no read-ahead while fewer than this many are unanswered.

@@ -18,6 +18,7 @@ mod session;
 mod threads;
 mod watchdog;
 
+pub use device::waker::main_of_waker;
 pub use mountpoint::audience::single_user_notice;
 pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_for_good, seal_if_empty};
 pub use rejoin::heir::Heir;

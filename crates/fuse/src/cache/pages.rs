@@ -533,6 +533,7 @@ impl Cache {
             let (start, end) = inode.filled.bytes.get();
             if inode.filled.fills.get() == fills && bytes.start <= start && end <= bytes.end {
                 inode.filled.bytes.take();
+                self.wake_waiters_soon(inode);
                 inode.recount_exposure();
                 inode.file.pages().change.notify_waiters();
             }

@@ -3,6 +3,7 @@
 pub mod checks;
 pub mod descriptors;
 pub mod dialects;
+pub mod futexes;
 mod kept;
 pub mod priority;
 pub mod procfs;

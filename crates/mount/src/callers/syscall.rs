@@ -126,7 +126,7 @@ pub(crate) fn is_worker(thread: u32) -> bool {
 }
 
 /// The call, and its place in the program.
-fn parse_registers(line: &str) -> Option<(Call, u64)> {
+pub(super) fn parse_registers(line: &str) -> Option<(Call, u64)> {
     let mut fields = line.split_ascii_whitespace();
     let number = fields.next()?.parse().ok()?;
     let words: Vec<_> = fields.map(hex).collect::<Option<_>>()?;
@@ -349,13 +349,21 @@ impl Descriptors {
 }
 
 /// A shared writable mapping of one of our files.
-struct Mapping {
+pub(super) struct Mapping {
     addresses: Range<u64>,
     ino: u64,
     offset: u64,
 }
 
-fn shared_mapping(line: &str, connection: Connection) -> Option<Mapping> {
+impl Mapping {
+    /// The file's number and the offset that `address` stands for, if it lies here.
+    pub fn place_of(&self, address: u64) -> Option<(u64, u64)> {
+        let offset = || self.offset.saturating_add(address - self.addresses.start);
+        self.addresses.contains(&address).then(|| (self.ino, offset()))
+    }
+}
+
+pub(super) fn shared_mapping(line: &str, connection: Connection) -> Option<Mapping> {
     let mut fields = line.split_ascii_whitespace();
     let ((start, end), rights) = (fields.next()?.split_once('-')?, fields.next()?);
     let (offset, (major, minor), ino) = (fields.next()?, fields.next()?.split_once(':')?, fields.next()?);

@@ -14,9 +14,11 @@ mod requests;
 mod responders;
 mod senders;
 pub mod timeouts;
+pub mod waker;
 pub mod walker;
 mod workload;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -395,6 +397,18 @@ impl Kernel for Device {
 
     fn hold_pages(&self, inode: NodeId, parts: Vec<Range<u64>>) -> LocalBoxFuture<'static, Option<Holding>> {
         self.own_calls.hold_pages(inode, parts).boxed_local()
+    }
+
+    fn has_futexes(&self) -> bool {
+        true
+    }
+
+    fn futex_waits(&self) -> LocalBoxFuture<'static, BTreeSet<(u64, u64)>> {
+        self.own_calls.futex_waits().boxed_local()
+    }
+
+    fn wake_futexes(&self, inode: NodeId, offsets: Vec<u64>) -> LocalBoxFuture<'static, bool> {
+        self.own_calls.wake_futexes(inode, offsets).boxed_local()
     }
 
     fn background_max(&self) -> u64 {

@@ -13,7 +13,7 @@
 #![allow(unsafe_code)]
 
 use std::cell::{OnceCell, RefCell};
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{BTreeSet, HashMap, HashSet, VecDeque};
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use std::path::{Path, PathBuf};
@@ -27,7 +27,9 @@ use rustix::fs::{AtFlags, Mode, OFlags, SeekFrom, Statx, StatxFlags};
 use rustix::io::Errno;
 
 use super::held_pages::{GROUP, Pipe};
+use super::waker;
 use crate::apart::{ClosedApart, apart};
+use crate::callers::futexes;
 use crate::mountpoint::spare::clone_mount;
 use crate::mountpoint::{Connection, MountTable};
 use crate::threads::{OWN_CALLS, spawn_blocking};
@@ -225,6 +227,19 @@ impl OwnCalls {
         };
         self.spawn(hold)
             .map(|(_, held)| held.map(|(pipe, lengths)| Holding { pages: Box::new(pipe), lengths }))
+    }
+
+    /// See [`Kernel::futex_waits`](allmend_fuse::Kernel::futex_waits).
+    pub fn futex_waits(&self) -> impl Future<Output = BTreeSet<(u64, u64)>> + use<> {
+        self.spawn(|shared| Some(futexes::waits(shared.connection)))
+            .map(|(_, waits)| waits.unwrap_or_default())
+    }
+
+    /// See [`Kernel::wake_futexes`](allmend_fuse::Kernel::wake_futexes).
+    pub fn wake_futexes(&self, inode: NodeId, offsets: Vec<u64>) -> impl Future<Output = bool> + use<> {
+        let inode = self.handle(inode);
+        self.spawn(move |shared| waker::run(shared.reach_by_spare(inode)?.try_clone().ok()?, &offsets))
+            .map(|(_, outcome)| outcome.is_some())
     }
 
     /// Starts a `call` that may wait for long. The result is whether it was made, and has succeeded.

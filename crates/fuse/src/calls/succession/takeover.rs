@@ -194,6 +194,7 @@ impl Adapter {
         }
         if inode.file.is_mapped() {
             self.pins.inherit(&inode.file);
+            self.cache.wake_waiters_soon(inode);
         }
         Ok(last)
     }

@@ -1,0 +1,34 @@
+# A writer of LMDB slept for ever
+
+## How it showed
+
+A tester (a model) had a job wait for LMDB's write lock while a job on another node held it. It never woke, though the lock was free and others committed.
+
+## Cause
+
+That lock is a mutex in a mapped file. The mapping is coherent, but `FUTEX_WAKE` reaches only the waiters of one inode in one kernel, and sends no request. So it is for every shared mutex, condition and semaphore.
+
+## Fix
+
+Whoever wakes has first stored to the futex, and before that the waiter's node has dropped the file's pages. After such a drop the node looks in `/proc` for threads that wait in the file, and wakes them (`cache/futexes.rs`).
+A short-lived process does that, since it takes a mapping.
+
+The first version missed a waiter that had slept since before an upgrade: the successor drops the old pages before it counts the file as mapped.
+
+| Not built | Why |
+|---|---|
+| Let nodes take turns, as for SQLite | One job that keeps a database open would keep all other nodes out for good, readers too. It would help only LMDB. |
+| Interrupt the waiter by `ptrace` | It stops a job for as long as its node is paused, fails under a debugger, and can give a later call `EINTR`. |
+
+## What is left
+
+These are from reading. Futexes with priority inheritance are not woken, nor are threads that the node may not trace, or that have mapped the file only for reading.
+A node that dies takes its stores along, and no robust mutex hears of that. So its mutex can stay locked, or what that guards can fall back. LMDB keeps the number of its last commit there, so all its users must then close it.
+
+## Test
+
+`tests/coherence/futexes.rs`, and `a_job_that_has_slept_on_a_mapped_semaphore_since_before_the_upgrade_is_woken_from_another_node`.
+
+## Cost
+
+A wake-up from another node takes from 20 ms to a second. While a writable mapping keeps losing its pages, the search takes up to a twentieth of a core, and more where one search takes over 50 ms.
