@@ -265,3 +265,52 @@ fn an_upgrade_fails_no_close_for_a_loss_from_before_its_open() {
     later.expect(&["close: None"]);
     rig.finish();
 }
+
+#[test]
+fn a_script_fails_whose_step_has_stored_to_a_mapping_and_ended_while_no_node_was_there() {
+    let rig = Rig::new(&[]);
+    rig.put("frame", "old");
+    let syncer = File::open(rig.path(1, "frame")).unwrap();
+    let script = rig.job(
+        "from ctypes import *; libc = CDLL(None); libc.mmap.restype = c_void_p
+def step():
+    os.setpgid(0, 0); fd = os.open('frame', os.O_RDWR); pages = libc.mmap(None, 3, 3, mmap.MAP_SHARED, fd, c_long(0))
+    os.close(fd); string_at(pages, 3); pause(); memmove(pages, b'new', 3); pause('stored')
+ending(child(step)); pause('ended'); ending(child(lambda: attempt('next', lambda: put('done'))))",
+    );
+    rig.set_failpoints("fuse.write_mapped.before_write hold");
+    script.go("half");
+    script.wait_for_log("at stored");
+    rig.replace_node(Fault::Kill, || script.go("stored"));
+    script.go("ended");
+    script.expect(&["next: EIO"]);
+    assert!(syncer.sync_all().is_err());
+    drop(syncer);
+    rig.finish();
+}
+
+#[test]
+fn an_agent_that_runs_one_job_at_a_time_loses_only_the_job_after_one_that_ended_unheard() {
+    let rig = Rig::new(&[]);
+    let agent = loser(
+        &rig,
+        "def job(work): ending(child(lambda: (os.setsid(), work())))
+job(lambda: (lose(), pause()))
+for name in 'next', 'later': job(lambda: attempt(name, lambda: put(name)))",
+    );
+    rig.replace_node(Fault::Kill, || {});
+    agent.expect(&["next: EIO", "later: done"]);
+    rig.finish();
+}
+
+#[test]
+fn a_retry_that_empties_the_file_hears_nothing_of_its_lost_write() {
+    let rig = Rig::new(&[]);
+    let earlier =
+        rig.job("fd = os.open('lost', os.O_CREAT); pause(); attempt('fsync', lambda: os.fsync(fd))");
+    let _writer = loser(&rig, "lose(); pause()");
+    rig.replace_node(Fault::Kill, || {});
+    rig.shell("printf new | dd of=1/lost conv=fsync status=none; sync 2/lost");
+    earlier.expect(&["fsync: EIO"]);
+    rig.finish();
+}

@@ -22,6 +22,8 @@ pub(crate) struct OpenFile {
     fs: Weak<Fs>,
     /// How many write-backs have failed, and the last one's reason.
     pub(super) failures: RefCell<(u32, Option<Error>)>,
+    /// The inode's count of losses when this node last emptied the file.
+    pub(super) emptied_after: Cell<Option<u32>>,
     /// Whether it was made without a name, and has never had one.
     is_linkable: Cell<bool>,
     /// Lets whoever starts it find this node, if that has had it open for writing.
@@ -46,7 +48,8 @@ pub struct Handle {
     failures_seen: Cell<u32>,
     /// The same for the losses that the inode counts, which may be any node's.
     pub(super) losses_seen: Cell<u32>,
-    earlier_losses: u32,
+    /// The inode's count of them when it was opened.
+    losses_at_open: u32,
     pub(super) stream: Arc<Stream>,
     /// Set once an advisory lock has been taken through this handle.
     pub(crate) locking: OnceCell<Box<dyn AdvisoryLocks>>,
@@ -71,9 +74,9 @@ impl Handle {
         self.losses_seen.get()
     }
 
-    /// How many losses its file had, unreported, when it was opened.
+    /// How many losses its file had, unreported, when it was opened just now.
     pub fn earlier_losses(&self) -> u32 {
-        self.earlier_losses
+        self.losses_at_open.wrapping_sub(self.losses_seen())
     }
 }
 
@@ -82,7 +85,7 @@ impl Fs {
     pub async fn open(&self, file: FileId) -> Result<(Handle, Attr)> {
         let (attr, locked) = self.stat_and_lock(file).await?;
         let unpinned = || Handle {
-            earlier_losses: 0,
+            losses_at_open: 0,
             file,
             open: None,
             failures_seen: Cell::new(0),
@@ -104,10 +107,11 @@ impl Fs {
     ) -> Result<(Handle, Attr)> {
         restart_if_void(async || {
             let locked = self.shared(file).await?;
-            let (handle, attr) = (self.handle(&locked), self.attr(&locked));
+            let (mut handle, attr) = (self.handle(&locked), self.attr(&locked));
             let open = handle.open.as_ref().expect("its lock is here");
             open.is_linkable.update(|is| is || was_unnamed && attr.links == 0);
             handle.losses_seen.set(losses_seen);
+            handle.losses_at_open = losses_seen;
             if rights & crate::WRITE != 0
                 && locked.fields().losses.get() != losses_seen.wrapping_add(inherited)
             {
@@ -201,7 +205,15 @@ impl Fs {
     pub async fn fsync(&self, handle: &Handle) -> Result<()> {
         let losses = self.call_for_changes(handle.file()).await?;
         let flushed = self.sync_own(handle).await;
-        if flushed.is_ok() && losses.is_none_or(|losses| losses == handle.losses_seen.get()) {
+        // Whoever opens a file after a loss and empties it depends on nothing that was lost.
+        let emptied = handle
+            .open
+            .as_ref()
+            .and_then(|it| it.emptied_after.get())
+            .filter(|it| *it == handle.losses_at_open);
+        if flushed.is_ok()
+            && (losses == emptied || losses.is_none_or(|losses| losses == handle.losses_seen.get()))
+        {
             return Ok(());
         }
         let noted = Box::pin(self.note_losses_reported(handle)).await;
@@ -245,6 +257,7 @@ impl Fs {
                 file: locked.id,
                 fs: self.this.clone(),
                 failures: RefCell::default(),
+                emptied_after: Cell::new(None),
                 is_linkable: Cell::new(false),
                 writing: RefCell::default(),
                 _pin: locked.guard().pin(),
@@ -258,7 +271,7 @@ impl Fs {
             file: locked.id,
             open: Some(open),
             failures_seen,
-            earlier_losses: locked.fields().losses.get().wrapping_sub(losses_seen.get()),
+            losses_at_open: locked.fields().losses.get(),
             losses_seen,
             stream: Arc::default(),
             locking: OnceCell::new(),

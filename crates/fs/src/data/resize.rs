@@ -127,7 +127,13 @@ impl Fs {
         finish(&mut edit).await?;
         failpoint("fs.truncate.before_commit").await;
         edit.precedes_data = size < old_size && size > 0;
+        if size == 0 {
+            edit.fields().reported_losses = locked.fields().losses;
+        }
         self.commit([edit]).await?;
+        if let Some(open) = self.open_file(locked.id).filter(|_| size == 0) {
+            open.emptied_after.set(Some(locked.fields().losses.get()));
+        }
         failpoint("fs.truncate.after_commit").await;
         Ok(())
     }

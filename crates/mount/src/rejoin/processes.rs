@@ -65,7 +65,8 @@ impl Process {
         (starter.session == top.session || starter.only_waits()).then_some((top, starter))
     }
 
-    fn only_waits(&self) -> bool {
+    /// Whether it does nothing but wait for its one child.
+    pub fn only_waits(&self) -> bool {
         let function = String::from_utf8_lossy(&read(self.id, "wchan").unwrap_or_default()).into_owned();
         ["do_wait", "kernel_wait"].iter().any(|it| function.starts_with(it)) && self.has_one_task()
     }

@@ -140,6 +140,7 @@ impl Succession {
         if descriptor.is_barred() {
             self.has_barred_descriptors.set(all.values().any(|it| it.is_barred()));
         }
+        self.forget_stores(descriptor);
         self.tables.handles.remove(descriptor.0);
     }
 }
@@ -157,7 +158,8 @@ impl Adapter {
         descriptor.is_some_and(|it| it.has(HAS_LOCKS) || has_pages())
     }
 
-    pub(super) fn restore_lockers(&self, succession: &Succession) {
+    pub(super) fn index_descriptors(&self, succession: &Succession) {
+        succession.descriptors.borrow().values().for_each(|it| succession.watch_for_stores(*it));
         let entry = |it: &Descriptor| Some((it.locker().and(self.file_of(it.inode()))?, it.handle()));
         succession.lockers.replace(succession.descriptors.borrow().values().filter_map(entry).collect());
     }
@@ -236,5 +238,6 @@ impl Adapter {
             [opened, inode.id.0, flags, opener, unique, losses, opener, modified(&inode.attributes.told())];
         let record = succession.tables.handles.add(&words);
         succession.descriptors.borrow_mut().insert(opened, Descriptor(record));
+        succession.watch_for_stores(Descriptor(record));
     }
 }

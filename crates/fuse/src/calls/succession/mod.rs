@@ -212,7 +212,7 @@ impl Adapter {
             half_made: RefCell::default(),
         });
         self.restore_tables(&succession).await;
-        self.restore_lockers(&succession);
+        self.index_descriptors(&succession);
         spawn(succession.clone().keep_confirming(self.fs.clone()));
         assert!(self.succession.set(succession).is_ok(), "there is one set of tables");
     }

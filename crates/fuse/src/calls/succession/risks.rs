@@ -7,7 +7,7 @@
 //! change is begun, and none that is unconfirmed is shown, unless the disk has answered a moment ago.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::admission::Kind;
+use super::descriptors::Descriptor;
 use super::{Member, Succession};
 use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
@@ -85,6 +86,10 @@ struct OnWrites {
 pub struct Risks {
     on_commits: RefCell<FxHashMap<Stake, (Commit, Record)>>,
     on_writes: RefCell<BTreeMap<FileId, OnWrites>>,
+    /// By inode, the descriptors that allow stores, until it has pages.
+    may_map: RefCell<BTreeSet<(u64, u64)>>,
+    /// From then on, by handle, the [`Stake::Starter`] of each one's opener.
+    on_stores: RefCell<FxHashMap<u64, Record>>,
     entered: Notify,
     /// Signalled by a change that is worth no waiting for others.
     hurry: Notify,
@@ -151,6 +156,33 @@ impl Succession {
             }
         }
         is_new
+    }
+
+    /// Enters those who have started a step that can store to the pages of `inode`. Its exit does not wait for a successor.
+    fn enter_starters(&self, inode: NodeId) {
+        let mut may_map = self.risks.may_map.borrow_mut();
+        for (_, handle) in may_map.extract_if((inode.0, 0)..=(inode.0, u64::MAX), |_| true) {
+            let Some(opener) = self.descriptors.borrow().get(&handle).map(|it| it.opener()) else { continue };
+            if let Some(job) = self.jobs.starter_of(opener) {
+                let record = self.tables.risks.add(&Stake::Starter { step: opener.group, job }.to_words());
+                self.risks.on_stores.borrow_mut().insert(handle, record);
+            }
+        }
+    }
+
+    pub(super) fn watch_for_stores(&self, descriptor: Descriptor) {
+        if descriptor.can_store() {
+            self.risks.may_map.borrow_mut().insert((descriptor.inode().0, descriptor.handle()));
+        }
+    }
+
+    pub(super) fn forget_stores(&self, descriptor: Descriptor) {
+        self.risks.may_map.borrow_mut().remove(&(descriptor.inode().0, descriptor.handle()));
+        self.risks
+            .on_stores
+            .borrow_mut()
+            .remove(&descriptor.handle())
+            .inspect(|it| self.tables.risks.remove(*it));
     }
 
     fn clear(&self, stakes: Stakes) {
@@ -254,6 +286,9 @@ impl Adapter {
         let job = std::cell::LazyCell::new(|| Stake::Job(succession.jobs.member(thread)));
         for inode in inodes.into_iter().flatten() {
             let file = inode.file.id;
+            if inode.record.is_some_and(|it| it.may_have_pages()) {
+                succession.enter_starters(inode.id);
+            }
             let what = match kind {
                 Kind::Release => None,
                 Kind::Sync => {

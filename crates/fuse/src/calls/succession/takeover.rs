@@ -20,7 +20,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::descriptors::Descriptor;
 use super::risks::Stake;
-use super::verdict::Verdict;
+use super::verdict::{LOST_STORES, Verdict};
 use super::{Phase, RESENT, Succession};
 use crate::cache::inodes::Inode;
 use crate::cache::pages::WHOLE_FILE;
@@ -143,7 +143,7 @@ impl Adapter {
                 && self.cache.features.maps_direct_files
                 && descriptors.iter().any(|it| it.can_store());
             let loss = match () {
-                () if may_be_dirty => Ok(Some("may have lost stores to a mapping")),
+                () if may_be_dirty => Ok(Some(LOST_STORES)),
                 () if tainted.contains(id) => Ok(Some("may have loaded a write that was not durable")),
                 () => self.reopen(&inode, descriptors).await.map(|attr| {
                     let has_changed = pages.zip(attr).is_some_and(|(pages, attr)| !pages.pages_match(&attr));

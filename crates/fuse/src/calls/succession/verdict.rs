@@ -18,6 +18,8 @@ use super::{Holder, Loss, Member, Succession};
 use crate::calls::Adapter;
 use crate::protocol::abi::NodeId;
 
+pub(super) const LOST_STORES: &str = "may have lost stores to a mapping";
+
 /// The descriptors of each inode.
 type Open = FxHashMap<NodeId, Vec<Descriptor>>;
 
@@ -69,6 +71,9 @@ impl Verdict {
     pub fn lose_inode(&mut self, inode: NodeId, descriptors: &[Descriptor], reason: Option<&'static str>) {
         self.disowned.insert(inode.0);
         let Some(reason) = reason else { return };
+        if reason == LOST_STORES {
+            self.written.insert(inode.0);
+        }
         for descriptor in descriptors {
             self.spoilt.insert(descriptor.handle(), Loss::Work);
             // It may have unmapped the file while no node was there.

@@ -12,7 +12,8 @@
 //!    is not barred.
 //!
 //! **A loss that nobody has heard of passes on.** A step such as `timeout 9 render` has a group of its own. If it has lost work
-//! and ends without an error or a failure, the job that started it is barred.
+//! and ends without an error or a failure, the job that started it is barred. A starter that may be an agent is barred as one: until
+//! something that it has started has had an error.
 //!
 //! Ids are forgotten within a second of their process's end. If one is used again sooner, a job fails for nothing.
 
@@ -43,6 +44,8 @@ pub struct List {
     /// The processes that agents have started since, as new jobs.
     spared: BTreeSet<u32>,
     debts: Vec<Debt>,
+    /// The agents to which a loss has passed, until it is heard of.
+    heirs: BTreeSet<u32>,
     /// By the [mark](marks) that each barred process has been given, where it stood.
     marked: BTreeMap<u32, Standing>,
     /// The processes that existed when a write was last lost.
@@ -63,6 +66,8 @@ struct Step {
     top: u32,
     group: u32,
     starters_group: u32,
+    /// The starter, unless it is surely a script: one that shares the step's session and only waits for it.
+    agent: Option<u32>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -125,6 +130,7 @@ impl Debt {
             top: top.id,
             group: top.group,
             starters_group: starter.group,
+            agent: (starter.session != top.session || !starter.only_waits()).then_some(starter.id),
         };
         let others = all.iter().filter(is_other).map(|it| it.id).collect();
         (!line.is_empty()).then(|| Self { steps: line.iter().map(step).collect(), others })
@@ -241,6 +247,9 @@ impl List {
     pub fn tell(&mut self, process: &Process) {
         self.groups.values_mut().for_each(|untold| _ = untold.remove(&process.id));
         self.debts.retain(|debt| debt.steps[0].group != process.group);
+        for agent in process.family().filter(|it| self.heirs.remove(&it.id)) {
+            self.groups.entry(agent.group).and_modify(|untold| _ = untold.remove(&EXITED));
+        }
     }
 
     /// The processes whose endings matter.
@@ -267,11 +276,14 @@ impl List {
         }
     }
 
-    fn pass_on(&mut self, Step { group, starters_group, .. }: Step, others: &BTreeSet<u32>) {
+    fn pass_on(&mut self, Step { group, starters_group, agent, .. }: Step, others: &BTreeSet<u32>) {
         tracing::warn!(
             "every call of process group {starters_group} fails, since its step {group} has ended and never heard of a loss"
         );
         self.spared.extend(others.difference(&self.processes));
+        let agent = agent.filter(|it| !self.processes.contains(it) || self.agents.contains(it));
+        self.agents.extend(agent);
+        self.heirs.extend(agent);
         self.groups.entry(starters_group).or_default().insert(EXITED);
         for process in
             Process::all().iter().filter(|it| it.group == starters_group && !it.is_kernels && it.id != 1)
@@ -284,9 +296,10 @@ impl List {
     /// `marks` has those that processes still have, if that is known.
     pub fn forget_ended(&mut self, marks: Option<&BTreeSet<u32>>) {
         let others = self.debts.iter_mut().map(|debt| &mut debt.others);
-        for ids in [&mut self.processes, &mut self.agents, &mut self.spared, &mut self.elders]
-            .into_iter()
-            .chain(others)
+        for ids in
+            [&mut self.processes, &mut self.agents, &mut self.spared, &mut self.elders, &mut self.heirs]
+                .into_iter()
+                .chain(others)
         {
             ids.retain(|id| exists(*id, test_kill_process));
         }
