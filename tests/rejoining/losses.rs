@@ -53,6 +53,19 @@ fn an_fsync_on_another_node_covers_the_changes_of_one_that_has_died() {
 }
 
 #[test]
+fn and_the_names_that_it_has_given_the_file() {
+    let farm = Farm::new(3);
+    farm.shell("printf old > 1/table");
+    let syncer = File::open(farm.path(1, "table")).unwrap();
+    std::fs::hard_link(farm.path(0, "table"), farm.path(0, "link")).unwrap();
+    farm.node(0).kill();
+    syncer.sync_all().unwrap();
+    assert_eq!(farm.shell("cat 1/link"), "old");
+    drop(syncer);
+    farm.finish();
+}
+
+#[test]
 fn a_close_confirms_the_file_that_its_open_for_reading_has_made() {
     use rustix::fs::{Mode, OFlags, open};
     let farm = Farm::new(3);
