@@ -150,6 +150,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [changed tests, with caches](checks/changed-tests-with-caches.md): a second reading of the changed tests, attempts on the responders, copies and absences, and why small writes look slower.
 - [whole-runs-with-caches](checks/whole-runs-with-caches.md): what failed in each run of all tests, and why.
 - [a new user](checks/a-new-user-at-da52e03c.md): the first steps, the example, the package, old volumes and the reproducers of earlier bugs on 0.2.0, and why many links of one file became slow.
+- [Loosened tests, made strict again](checks/tests-made-strict-again.md)
 - [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
 - [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
@@ -163,9 +164,11 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Open, wholly or in part
 
+- [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
+- [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
+- [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
 [docs/known-issues.md](../docs/known-issues.md) says what is left of each.
 
-- [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)
 - [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
 - [A call waited half a second for an absence that had ended](bugs/a-made-name-was-waited-out-as-absent.md)
 - [On Linux 6.18, io_uring read the same bytes again and again](bugs/a-ring-read-on-from-its-start.md)
@@ -228,6 +231,10 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)
+- [A job went on without the lock or the stores that it had inherited](bugs/a-job-outlived-an-inherited-lock.md)
+- [A barred script's `su` went on without the lock](bugs/a-barred-scripts-su-went-on.md)
+- [A job was barred for a lock that it had let go](bugs/a-released-lock-barred-its-job.md)
 - [A node that had just stopped read around its own write](bugs/a-stopped-node-read-around-its-own-write.md)
 - [A punch stored a garbled read, and gave it a checksum](bugs/a-punch-stored-a-garbled-read.md)
 - [A scrub hung on bad sectors, and named only three](bugs/a-scrub-hung-on-bad-sectors.md)

@@ -22,17 +22,32 @@ So a loss passes only within a session, or to a parent that has one thread and o
 
 To kill the loser, so that its status would tell, does not work: by the time of the closes in `exit` the status is fixed.
 
+## The first fix was not enough
+
+A second tester (a model) got past it in six ways, and found that it barred an agent for good.
+
+| How it showed | Fix |
+|---|---|
+| The last step lost its redirected output, or the script did not look like one (`setsid step \| cat`, `make`, a logger in the background). | No guess about processes can mend these. Under `--rejoin`, a write to standard output or error is now durable when it returns, so nothing is left to lose. |
+| `[ -e cancel ]` swallowed the step's only error. | A `stat`, an `access` or a listing tells nobody. |
+| A step stored to a mapping, and exited while no node was there. | Its starter is entered as soon as the file has pages, and not only while a write-back is unconfirmed. |
+| An agent that runs one job at a time passed for `su`, and all its later jobs failed. | A starter that may be an agent is barred only until something that it starts has had an error. That ends a `set -e` script, and costs an agent one job. |
+
+To confirm every write would end the rest too. It would also take write-behind from every mount of the unit, so it was kept to the descriptors whose close no shell checks.
+
 ## What is left
 
-If the very last step of a job loses its write in such a close, and the job makes no further call on the mount, the job ends with 0. Only writes that are durable when they return, or a successor that finishes them, would end that.
+A step that opens a file itself and ignores its `close` can still end with 0. If it is the last, or its starter is not recognised, so does the job. A new file that stays empty can be lost in the same way.
+`a_last_step_that_leaves_the_close_to_its_exit_fails_if_it_has_lost_a_write` is expected to fail.
 
 ## Cost
 
-With `--rejoin`, one more commit for each `O_TRUNC`, `fchmod`, `futimens`, `ftruncate` and `fallocate` of a file that is open for writing.
+With `--rejoin`, one more commit for each `O_TRUNC`, `fchmod`, `futimens`, `ftruncate` and `fallocate` of a file that is open for writing. A write to the disk and a commit for each write to standard output.
 
 ## Tests
 
 In `tests/rejoining/losses.rs`: `a_script_fails_whose_step_has_ended_without_hearing_of_its_loss`, `an_attribute_is_durable_though_another_job_has_the_file_open_for_writing`,
-`a_close_confirms_the_file_that_its_open_for_reading_has_made` and `an_agents_log_serves_later_jobs_though_one_has_lost_a_line`.
+`what_a_job_has_written_to_its_output_is_kept_though_it_makes_no_further_call`, `a_script_fails_whose_step_has_stored_to_a_mapping_and_ended_while_no_node_was_there`,
+`an_agent_that_runs_one_job_at_a_time_loses_only_the_job_after_one_that_ended_unheard`, `a_close_confirms_the_file_that_its_open_for_reading_has_made` and `an_agents_log_serves_later_jobs_though_one_has_lost_a_line`.
 
 In `the_close_of_a_descriptor_whose_write_is_lost_fails_in_any_process` the loser used to end unheard, which now bars its starter. It makes one more call, and the test expects the same of the agent as before.

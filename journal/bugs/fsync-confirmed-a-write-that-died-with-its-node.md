@@ -31,6 +31,9 @@ Each write to a file that is open on another node, as under `tail -f`, waits for
 
 An `fsync` of a *directory* on another node still succeeds after a plain mount has died with names that it had not confirmed. So does one through a descriptor that was opened after the death, unless a successor has counted the loss by then.
 
+The first fix left out stores to a mapping, as two testers (models) found. The successor now counts those too. Until it has, and on a plain mount, another node's `fsync` succeeds:
+nothing tells of a store, and nothing on the disk says which files a dead node had mapped. `an_fsync_on_another_node_covers_the_stores_of_one_that_has_died` is expected to fail.
+
 ## Tests
 
 In `tests/rejoining/losses.rs`: `another_jobs_fsync_fails_once_for_a_write_that_is_lost` and `an_fsync_on_another_node_covers_the_changes_of_one_that_has_died`.

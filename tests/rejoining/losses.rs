@@ -3,6 +3,8 @@
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 
+use allmend_env::known_bug;
+
 use super::jobs::loser;
 use super::rig::{Fault, Job, NO_COMMITS, Rig, mounts, node_of};
 use crate::common::{Farm, wait_until};
@@ -326,4 +328,29 @@ fn a_retry_that_empties_the_file_hears_nothing_of_its_lost_write() {
     rig.shell("printf new | dd of=1/lost conv=fsync status=none; sync 2/lost");
     earlier.expect(&["fsync: EIO"]);
     rig.finish();
+}
+
+#[test]
+fn a_last_step_that_leaves_the_close_to_its_exit_fails_if_it_has_lost_a_write() {
+    known_bug("a-script-outlived-its-steps-loss", "it has ended with 0", || {
+        let rig = Rig::new(&[]);
+        let job = loser(&rig, "lose(); pause()");
+        rig.replace_node(Fault::Kill, || job.go("half"));
+        assert!(!job.wait().success() || rig.get("lost") != "old", "it has ended with 0");
+        rig.finish();
+    });
+}
+
+#[test]
+fn an_fsync_on_another_node_covers_the_stores_of_one_that_has_died() {
+    known_bug("fsync-confirmed-a-write-that-died-with-its-node", "a lost store is confirmed", || {
+        let rig = Rig(Farm::new(3));
+        rig.put("table", "old");
+        let syncer = File::open(rig.path(1, "table")).unwrap();
+        rig.set_failpoints("fuse.write_mapped.before_write hold");
+        let _job = rig.job("pages = mmap.mmap(os.open('table', os.O_RDWR), 0); pages.write(b'new'); pause()");
+        rig.node(0).kill();
+        assert!(syncer.sync_all().is_err() || rig.get("table") == "new", "a lost store is confirmed");
+        rig.finish();
+    });
 }
