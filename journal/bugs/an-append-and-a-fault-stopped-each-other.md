@@ -12,6 +12,8 @@ A writer may raise the kernel's size until it has left its call, so the last pag
 
 One more proof (`cache/truncators.rs`). In its own call a writer sleeps only on the pages that it has written. If those lie past the kernel's size and have been dropped, and it is still asleep, it is in a later call.
 
+At first any size below those pages counted as a cut, though it may only show that the writer has yet to raise it. Four unit tests said so. Now the kernel must have been told of a cut since the write.
+
 To watch writers from the recall on was not built: it needs a pause between the truncate and the next write. That the size has once reached the write's end proves nothing, since the writer can raise it again after a cut.
 
 A writer outside the node's PID namespace cannot be looked at, and gets no such proof.

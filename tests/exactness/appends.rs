@@ -233,7 +233,8 @@ fn an_append_by_io_uring_goes_behind_another_nodes_though_its_program_is_closing
     farm.finish();
 }
 
-/// Appends through the second of two rings, once it has made one of them unreadable. It exits with the call's error.
+/// Appends through the second of two rings, once it has made one of them unreadable in its memory, and perhaps closed
+/// their descriptors. It exits with the call's error.
 const APPEND_BESIDE_A_HIDDEN_RING: &str = "import ctypes, mmap, os, struct, sys
 call, log, data = ctypes.CDLL(None).syscall, os.open(sys.argv[1], os.O_WRONLY), ctypes.create_string_buffer(b'b')
 def ring():
@@ -245,7 +246,10 @@ fd, layout, queues, entries = rings[1]
 entries[:32] = struct.pack('BBHiQQII', 23, 0, 0, log, 0, ctypes.addressof(data), 1, os.RWF_APPEND)
 struct.pack_into('I', queues, layout[11], 1)
 rings[int(sys.argv[2])][3].madvise(mmap.MADV_DONTNEED)
-call(426, fd, 1, 1, 1, None, None)
+assert call(427, fd, 20, ctypes.create_string_buffer(struct.pack('IIQ', 0, 0, fd)), 1) == 1
+if sys.argv[3] == 'closed':
+    os.closerange(log + 1, 100)
+call(426, 0, 1, 1, 17, None, None)
 sys.exit(max(0, -struct.unpack_from('Qi', queues, layout[25])[1]))";
 
 #[test]
@@ -254,10 +258,12 @@ fn an_append_by_io_uring_overwrites_nothing_though_a_ring_of_its_program_cannot_
         return skipped("a node cannot read the rings of io_uring here");
     }
     let farm = Farm::new(2);
-    for (hidden, code, bytes) in [("0", 0, "ab"), ("1", libc::EIO, "a")] {
+    for (hidden, code, bytes) in
+        [(["0", "closed"], 0, "ab"), (["1", "closed"], libc::EIO, "a"), (["1", "open"], 0, "ab")]
+    {
         File::create(farm.path(0, "log")).unwrap();
         let (mut job, mut status) = (std::process::Command::new("python3"), None);
-        job.args(["-c", APPEND_BESIDE_A_HIDDEN_RING]).arg(farm.path(0, "log")).arg(hidden);
+        job.args(["-c", APPEND_BESIDE_A_HIDDEN_RING]).arg(farm.path(0, "log")).args(hidden);
         append_during(&farm, "fuse.write.begin", b"a", || status = job.status().unwrap().code());
         assert_eq!((status, &*fs::read_to_string(farm.path(1, "log")).unwrap()), (Some(code), bytes));
     }

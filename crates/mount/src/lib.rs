@@ -11,6 +11,7 @@
 mod apart;
 mod callers;
 mod device;
+mod fanotify;
 mod mountpoint;
 mod polling;
 mod rejoin;

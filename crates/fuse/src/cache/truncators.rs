@@ -69,6 +69,8 @@ pub struct Truncator {
     is_overtaken: Cell<bool>,
     /// Whether it is a writer that has slept for long. Fills stop waiting for it if the node cannot reach the inode.
     is_passed: Cell<bool>,
+    /// The least size to which the kernel has been told to cut the file since.
+    cut_to: Cell<u64>,
     /// When the last look began that found it asleep.
     seen_asleep: Cell<Option<Instant>>,
     change: Notify,
@@ -195,8 +197,9 @@ impl Cache {
     /// Notes that `thread` is being sent a reply after which it may clear pages.
     pub(super) fn add_truncator(&self, inode: &Inode, thread: u32, clears: Clears, holds_lock: bool) {
         inode.sift_truncators();
-        if let (Clears::From(size), Some(pages)) = (&clears, inode.file.pages.get()) {
-            pages.witnesses.cut(inode.id, *size);
+        if let Clears::From(size) = clears {
+            inode.file.pages.get().inspect(|pages| pages.witnesses.cut(inode.id, size));
+            inode.size.truncators.borrow().iter().for_each(|it| it.cut_to.update(|least| least.min(size)));
         }
         let (receipt, (is_watched, is_passed, seen_asleep, change)) =
             (self.receipts.expect(thread), Default::default());
@@ -211,6 +214,7 @@ impl Cache {
             is_out_of_reach: Cell::new(false),
             is_overtaken,
             is_passed,
+            cut_to: Cell::new(u64::MAX),
             seen_asleep,
             change,
         };
@@ -345,8 +349,11 @@ impl Cache {
     async fn find_writer_in_later_call(&self, inode: &Inode, truncator: &Truncator) {
         let Clears::Written(written) = &truncator.clears else { return std::future::pending().await };
         let first_page = written.start - written.start % self.kernel.page_bytes();
-        // The kernel adds no page past its size.
-        let is_cut_off = async || self.size_of(inode).await.is_some_and(|size| size <= first_page);
+        // The kernel adds no page past its size. Without a cut, a small size shows that the writer has yet to raise it.
+        let is_cut_off = async || {
+            truncator.cut_to.get() <= first_page
+                && self.size_of(inode).await.is_some_and(|size| size <= first_page)
+        };
         loop {
             sleep(PATIENCE).await;
             if truncator.seen_asleep.get().is_some() && is_cut_off().await {

@@ -15,7 +15,7 @@ use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice
 
 /// A group of fanotify, for [`unheard`]. A node that may not have one has no read gate either.
 pub static GROUP: LazyLock<Option<OwnedFd>> =
-    LazyLock::new(|| crate::watchdog::gate::new_group(libc::FAN_CLASS_NOTIF).ok());
+    LazyLock::new(|| crate::fanotify::new_group(libc::FAN_CLASS_NOTIF).ok());
 
 /// The pipe through which the others are read. It is made before the first of them, so that no read lacks a descriptor.
 static VIEW: Mutex<Option<Pipe>> = Mutex::new(None);
