@@ -94,6 +94,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [where-the-kernel-does-not-ask](decisions/where-the-kernel-does-not-ask.md): each such case, and what the node does about it.
 - [single-user-mounts](decisions/single-user-mounts.md): a node that cannot see every caller serves only its own user.
 - [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
+- [witnesses-of-dropped-pages](decisions/witnesses-of-dropped-pages.md): a copy into a dropped page fails the next confirmation.
 - [mappers](decisions/mappers.md): reads of a file that is mapped for writing go to its node, so that pinned pages stay.
 - [appends-in-pieces](decisions/appends-in-pieces.md): every request writes its own bytes, and a cut append waits or ends short.
 - [kernel-caches](decisions/kernel-caches.md), [kernel-races](decisions/kernel-races.md): the first boundary, which those replaced, and what it taught.
@@ -167,6 +168,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
 - [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
+- [A page became dirty after its last close](bugs/a-page-became-dirty-after-its-last-close.md)
 [docs/known-issues.md](../docs/known-issues.md) says what is left of each.
 
 - [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
@@ -276,6 +278,13 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A burst of writes kept a node's heartbeat from a flaky disk](bugs/a-burst-kept-heartbeats-from-a-flaky-disk.md)
 - [A burst of new files outran the reserve on a thin disk](bugs/a-burst-outruns-the-reserve.md)
 - [A part of an `RWF_APPEND` whose buffer changes is written twice](bugs/a-changed-append-by-flag-is-written-twice.md)
+- [On Linux 6.1, a ring's direct writes at offset -1 overwrote each other](bugs/a-rings-direct-writes-overwrote-each-other.md)
+- [An append and a page fault stopped each other](bugs/an-append-and-a-fault-stopped-each-other.md)
+- [A punch and a page fault stopped each other](bugs/a-punch-and-a-fault-stopped-each-other.md)
+- [An unlock confirmed a lost copy](bugs/an-unlock-confirmed-a-lost-copy.md)
+- [A store broke its own program's write lease](bugs/a-store-broke-its-own-lease.md)
+- [Closes of a mapped file stalled its node](bugs/closes-of-a-mapped-file-stalled-the-node.md)
+- [Idle mappings hid a lost copy](bugs/idle-mappings-crowded-out-the-witnesses.md)
 - [A check found no room to replay](bugs/a-check-found-no-room-to-replay.md)
 - [A check went by a mode without its ACL](bugs/a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bugs/a-chown-gave-up-in-a-long-stall.md)

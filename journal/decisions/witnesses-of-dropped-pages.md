@@ -16,7 +16,8 @@ But a pin makes its page dirty, so a write-back comes before every such drop. Th
 | When a change is a loss | No write-back follows in 200 ms | The trial. A slow copy would fail falsely. |
 | | **The page is absent, or a fill has replaced it** | Chosen. It needs no clock. |
 | When to let go | Never, and fail past 256 MiB | The trial. 300 MiB of plain stores got `EIO`. |
-| | **Past 32 MiB, the oldest of the file that has most** | Chosen. Pages in pipes count against their user, and this is half of the default allowance. |
+| | Past 128 pipes, the oldest of the file that has most | [Idle files kept the room.](../bugs/idle-mappings-crowded-out-the-witnesses.md) |
+| | **Past 32 MiB, those longest without a write-back** | Chosen. Pages in pipes count against their user, and this is half of the default allowance. |
 | What to do | Write the changed bytes | Not built. They could undo a later write of the same bytes as the page had before. |
 | | **Record a loss in the file** | Chosen. It is reported as a store that found no space is. |
 
@@ -29,10 +30,13 @@ But a pin makes its page dirty, so a write-back comes before every such drop. Th
 
 ## Cost
 
-The first write-back of a page waits for a call of the node's own, which takes up to 64 pages. That call opens the file, which `inotify` shows, and which by reading breaks a write lease.
-Each confirmation and unlock of a mapped file compares its witnesses, up to 32 MiB, and so does the node every 0.3 s. They take up to 64 MiB of memory and 258 descriptors. No times were measured.
+The first write-back of a page waits for a call of the node's own, which takes up to 64 pages. That call opens the file, which `inotify` shows. So [a file with a write lease gets no witness](../bugs/a-store-broke-its-own-lease.md).
+Each confirmation and unlock of a mapped file compares its witnesses, up to 32 MiB, and so does the node every 0.3 s. They take up to 64 MiB of memory and 2,050 descriptors. No times were measured.
 
 ## Test
 
 `exactness::pins::no_pinned_page_is_lost_quietly_…`, and the tests named `…_is_not_lost_quietly_…` in `exactness::copies` and `exactness::rings`. These were expected failures that demanded the bytes. They now demand the bytes or an error.
 `exactness::lost_copies` shows that plain stores get no error.
+
+A second reader (a model) checked those five. Their scenes are unchanged. Each fails on a silent loss, and also on an error without a loss.
+None would notice any more that the bytes are still lost: `tests/known-bugs/bytes` shows that.

@@ -46,3 +46,41 @@ fn stores_beside_every_kind_of_drop_fail_no_sync() {
     drop((mapping, file));
     farm.finish();
 }
+
+#[test]
+fn a_readers_close_costs_no_look_at_the_pages_that_were_stored_to() {
+    const LEN: usize = 32 << 20;
+    let farm = Farm::new(1);
+    File::create(farm.path(0, "file")).unwrap().set_len(LEN as u64).unwrap();
+    let mapping = Mapping::new(&read_write(&farm.path(0, "file")), LEN, true);
+    (0..LEN).step_by(PAGE).for_each(|offset| mapping.set(offset, 1));
+    mapping.sync();
+    let looks = || {
+        let counts = fs::read_to_string(format!("/proc/{}/io", farm.node(0).pid())).unwrap();
+        counts.split_whitespace().nth(1).unwrap().parse::<u64>().unwrap() / LEN as u64
+    };
+    let (began, before) = (std::time::Instant::now(), looks());
+    (0..200).for_each(|_| drop(File::open(farm.path(0, "file")).unwrap()));
+    // The node also looks by the clock.
+    assert!(looks() - before <= 4 * (began.elapsed().as_secs() + 2));
+    drop(mapping);
+    farm.finish();
+}
+
+#[test]
+fn a_store_breaks_no_write_lease() {
+    let script = "import fcntl, mmap, os
+for spare in 0, 100:
+    others = [os.dup(0) for _ in range(spare)]
+    file = os.open(f'0/file{spare}', os.O_RDWR | os.O_CREAT)
+    os.write(file, bytes(4096))
+    mapping = mmap.mmap(file, 4096)
+    mapping[0]
+    fcntl.fcntl(file, fcntl.F_SETLEASE, fcntl.F_WRLCK)
+    mapping[0] = 1
+    mapping.flush()
+    assert fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK";
+    let farm = Farm::new(1);
+    farm.shell(&format!("python3 -c \"{script}\""));
+    farm.finish();
+}

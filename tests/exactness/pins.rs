@@ -79,6 +79,41 @@ fn expect_reported(meanwhile: impl FnOnce(&Scene)) {
 }
 
 #[test]
+fn a_lost_read_fails_an_unlock_though_the_node_has_found_it_before() {
+    let scene = read_into_mapping(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
+    scene.here.lock().unwrap();
+    crate::common::wait_until("a sync to fail", || scene.there.sync_all().is_err());
+    assert!(scene.here.unlock().is_err());
+    assert!(scene.mapping.try_sync().is_err());
+    scene.finish();
+}
+
+/// Maps a new file of node 0, and has all its `pages` written back.
+fn stored_to(farm: &Farm, name: &str, pages: usize) -> Mapping {
+    File::create(farm.path(0, name)).unwrap().set_len((pages * PAGE) as u64).unwrap();
+    let mapping = Mapping::new(&read_write(&farm.path(0, name)), pages * PAGE, true);
+    (0..pages).for_each(|page| mapping.set(page * PAGE, 1));
+    mapping.sync();
+    mapping
+}
+
+#[test]
+fn a_lost_read_is_reported_though_many_small_files_are_mapped() {
+    let mut others = Vec::new();
+    let scene = read_into_mapping(|scene| {
+        drop(Mapping::new(&scene.here, PAGE, false));
+        others.extend((0..130).map(|number| stored_to(&scene.farm, &format!("idle{number}"), 1)));
+        scene.here.set_len(256 * PAGE as u64).unwrap();
+        let longer = Mapping::new(&scene.here, 256 * PAGE, true);
+        (1..256).for_each(|page| longer.set(page * PAGE, 1));
+        longer.sync();
+    });
+    assert!(scene.mapping.try_sync().is_err() && !is_kept(&scene));
+    drop(others);
+    scene.finish();
+}
+
+#[test]
 fn a_lost_read_comes_to_fail_another_nodes_sync_too() {
     let scene = read_into_mapping(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
     crate::common::wait_until("a sync to fail", || scene.there.sync_all().is_err());

@@ -128,3 +128,19 @@ fn an_append_after_another_nodes_truncate_and_a_fault_do_not_stop_each_other() {
     assert_eq!(fs::read(farm.path(1, "log")).unwrap(), [7; 1010]);
     farm.finish();
 }
+
+#[test]
+fn a_punch_and_a_fault_do_not_stop_each_other_after_a_store_to_the_hole() {
+    let script = "import ctypes, mmap, os, random, time
+open('0/file', 'wb').write(bytes(6144))
+child, end = os.fork(), time.time() + 10
+file = os.open('0/file', os.O_RDWR)
+mapping, punch = mmap.mmap(file, 6144), ctypes.CDLL(None).fallocate
+while time.time() < end:
+    if random.randrange(5): mapping[random.randrange(6144)] = 1
+    else: assert punch(file, 3, ctypes.c_long(0), ctypes.c_long(8192)) == 0
+assert not child or os.wait()[1] == 0";
+    let farm = Farm::new(1);
+    farm.shell(&format!("python3 -c \"{script}\""));
+    farm.finish();
+}

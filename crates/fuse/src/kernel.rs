@@ -299,11 +299,13 @@ pub trait Kernel {
     }
 
     /// Takes references to the cached pages of `inode` that these `parts` lie in, one each and [`HELD_PAGES_MAX`] at most.
-    /// It fills none. `None` if the inode cannot be reached.
+    /// It fills none. `None` if the inode cannot be reached, or if that would break a write lease. Only a file that is open
+    /// just once can have one, and then `only_user` is a thread that uses it.
     fn hold_pages(
         &self,
         _inode: NodeId,
         _parts: Vec<Range<u64>>,
+        _only_user: Option<u32>,
     ) -> LocalBoxFuture<'static, Option<Holding>> {
         Box::pin(async { None })
     }
@@ -396,8 +398,8 @@ pub trait HeldPages: std::any::Any {
     /// What they hold now, one after the other.
     fn contents(&self) -> Option<Vec<u8>>;
 
-    /// Puts `more` behind them. There must be some, and room for them.
-    fn append(&mut self, more: Box<dyn HeldPages>);
+    /// Puts `more` behind them, unless there is no room.
+    fn append(&mut self, more: &dyn HeldPages) -> bool;
 }
 
 /// What [`Kernel::hold_pages`] has taken.

@@ -4,7 +4,7 @@
 //! (`truncate_pagecache`). It is a *truncator* until it has left its call. The rule:
 //!
 //! **No page is filled with bytes that a truncator would clear.** Such a fill waits, and in the end it fails, since the
-//! truncator may be waiting for that very page.
+//! truncator may be waiting for that very page. The exception is a store that has raced a punch.
 //!
 //! So that this hardly ever happens, the file keeps its size and its lock while there is a truncator. That wait can be
 //! given up without harm, and it is once the thread is asleep for any reason but a request that we are working on: it
@@ -106,12 +106,15 @@ impl Truncator {
         data: &[u8],
         locked_since: Option<Instant>,
     ) -> bool {
-        let index = |at: u64| at.saturating_sub(pages.start).min(data.len() as u64) as usize;
         match &self.clears {
             // Even zeros could get a store first.
-            Clears::From(size) if file.is_mapped() => index(*size) < data.len(),
-            Clears::From(size) => data[index(*size)..].iter().any(|byte| *byte != 0),
-            Clears::Hole(hole) => data[index(hole.start)..index(hole.end)].iter().any(|byte| *byte != 0),
+            Clears::From(size) if file.is_mapped() => {
+                (*size).max(pages.start) < pages.start + data.len() as u64
+            }
+            Clears::From(size) => has_bytes_in(&(*size..u64::MAX), pages, data),
+            // Only a store that has raced the punch can be there. See [`Cache::drop_after_punches`].
+            Clears::Hole(_) if !self.is_overtaken.get() => false,
+            Clears::Hole(hole) => has_bytes_in(hole, pages, data),
             // One that cannot be followed may have left its call unseen, and be waiting for this very fill.
             Clears::Written(_) if self.is_passed.get() && !self.is_sure_to_tell() => false,
             Clears::Written(written) => {
@@ -122,6 +125,12 @@ impl Truncator {
             }
         }
     }
+}
+
+/// Whether the `data` for these `pages` has anything but zeros in `hole`.
+fn has_bytes_in(hole: &Range<u64>, pages: &Range<u64>, data: &[u8]) -> bool {
+    let index = |at: u64| at.saturating_sub(pages.start).min(data.len() as u64) as usize;
+    data[index(hole.start)..index(hole.end)].iter().any(|byte| *byte != 0)
 }
 
 impl Inode {
@@ -242,6 +251,21 @@ impl Cache {
             .into_iter()
             .filter(|it| it.would_spoil(&inode.file, pages, data, locked_since));
         truncators.map(|truncator| self.watch(inode, &truncator)).count() > 0
+    }
+
+    /// Notes that `pages` are being filled with `data`. If a punch that is under way goes on to zero a part of them, they
+    /// would hide a store that the file has. The fill cannot wait, since the punch may be asleep on it.
+    pub fn drop_after_punches(&self, inode: &Rc<Inode>, pages: &Range<u64>, data: &[u8]) {
+        let is_stored_to =
+            |it: &Rc<Truncator>| matches!(&it.clears, Clears::Hole(hole) if has_bytes_in(hole, pages, data));
+        if inode.truncators().iter().any(is_stored_to) {
+            let (cache, file, pages) =
+                (self.this.upgrade().expect("it is in use"), inode.file.clone(), pages.clone());
+            spawn(async move {
+                cache.outlast_truncators(&file).await;
+                cache.drop_pages(&file, pages, |_| true).await;
+            });
+        }
     }
 
     pub async fn outlast_truncators(&self, file: &File) {

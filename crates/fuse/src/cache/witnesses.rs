@@ -15,22 +15,28 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::timeout;
-use rustc_hash::FxHashMap;
+use allmend_env::{Instant, now, sleep, timeout, yield_now};
+use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Mutex;
 
 use super::Cache;
 use super::inodes::{File, Inode};
-use super::pages::WHOLE_FILE;
+use super::pages::{PATIENCE, WHOLE_FILE};
 use crate::kernel::{HELD_PAGES_MAX, HeldPages, Holding};
 use crate::protocol::abi::NodeId;
 
 /// For all files: 32 MiB of small pages, which is half of what a user may have in pipes (`fs.pipe-user-pages-soft`).
-const SHELVES_MAX: usize = 8192 / HELD_PAGES_MAX;
+const ROOM_PAGES: usize = 8192;
+
+/// A shelf takes two descriptors, and so counts for at least this many pages.
+const SHELF_PAGES_MIN: usize = 8;
 
 /// How long the node tries to get at some pages. An ordinary user's way to them leads through the lock of the root
 /// directory, which a call may hold that waits for their write-back.
 const REACH_MAX: Duration = Duration::from_secs(3);
+
+/// How long a page is given to become dirty after a copy into it.
+const DIRTYING_MAX: Duration = Duration::from_millis(500);
 
 /// After so many write-backs of one page each, in order, a drop is taken to be under way.
 const SINGLES_MAX: u32 = 4;
@@ -40,6 +46,8 @@ const SINGLES_MAX: u32 = 4;
 pub struct Witnesses {
     /// Oldest first.
     shelves: RefCell<VecDeque<Shelf>>,
+    /// Those that differed when they had to make room, with what their pages held then.
+    retired: RefCell<Vec<(Rc<Witness>, Vec<u8>)>>,
     /// Those whose pages have yet to be taken.
     wanted: RefCell<VecDeque<Rc<Witness>>>,
     /// Those that no fill has followed. Only a fill brings another page, so each write-back there is of the same one.
@@ -52,6 +60,8 @@ pub struct Witnesses {
     taking: Mutex<()>,
     /// Held from a search for losses until its outcome is recorded.
     pub hearing: Mutex<()>,
+    /// When the last thorough search began that has found nothing.
+    pub cleared_at: Cell<Option<Instant>>,
 }
 
 struct Shelf {
@@ -60,12 +70,29 @@ struct Shelf {
     witnesses: Vec<(Rc<Witness>, usize)>,
 }
 
+impl Shelf {
+    fn last_number(&self) -> u64 {
+        self.witnesses.last().expect("no shelf is empty").0.number
+    }
+
+    /// The room that it takes. That of a pipe is a power of two.
+    fn room_pages(&self) -> usize {
+        self.witnesses.len().next_power_of_two().max(SHELF_PAGES_MIN)
+    }
+
+    fn written_at(&self) -> Option<Instant> {
+        self.witnesses.iter().map(|(it, _)| it.written_at.get()).max()
+    }
+}
+
 struct Witness {
     number: u64,
     inode: NodeId,
     bytes: Range<u64>,
     /// As last written back, less what the kernel may have cleared.
     written: RefCell<Vec<u8>>,
+    written_at: Cell<Instant>,
+    is_retired: Cell<bool>,
     has_left: Cell<bool>,
     /// Whether it has been seen to differ since its last write-back.
     has_differed: Cell<bool>,
@@ -81,16 +108,24 @@ struct Excuse {
 
 impl Witnesses {
     pub fn is_empty(&self) -> bool {
-        self.shelves.borrow().is_empty()
+        self.shelves.borrow().is_empty() && self.retired.borrow().is_empty()
     }
 
+    pub async fn any_is_found_to_differ(&self) -> bool {
+        let _hearing = self.hearing.lock().await;
+        !self.differing().await.is_empty()
+    }
+
+    /// The same in one turn, which can take milliseconds.
     pub fn any_differs(&self) -> bool {
-        !self.differing().is_empty()
+        !self.differing_retired().is_empty()
+            || self.shelves.borrow().iter().any(|it| !self.differing_on(it).is_empty())
     }
 
     /// For a file that nobody can store to any more.
-    pub(super) fn dismiss(&self) {
+    pub fn dismiss(&self) {
         self.shelves.take();
+        self.retired.take();
         self.current.take();
         self.excuses.take();
     }
@@ -103,23 +138,50 @@ impl Witnesses {
         }
     }
 
-    /// Those that differ from their last write-back, with what they hold. One that cannot be read counts among them.
-    fn differing(&self) -> Vec<(Rc<Witness>, Vec<u8>)> {
-        let mut found = Vec::new();
-        for shelf in self.shelves.borrow().iter() {
-            let contents = shelf.pages.contents().unwrap_or_default();
-            let mut rest = &contents[..];
-            for (witness, length) in &shelf.witnesses {
-                let (page, mut written) = (rest.split_off(..*length), witness.written.borrow_mut());
-                written.truncate(*length);
-                match page.map(|page| &page[..written.len()]) {
-                    Some(page) if page == *written => {}
-                    Some(page) if self.is_excused(witness, &written, page) => written.copy_from_slice(page),
-                    page => found.push((witness.clone(), page.unwrap_or_default().to_vec())),
+    /// Those that differ from their last write-back, with what they hold. Other calls get their turn after each shelf.
+    async fn differing(&self) -> Vec<(Rc<Witness>, Vec<u8>)> {
+        let (mut found, mut next, made) = (Vec::new(), 0, self.made.get());
+        while next < made {
+            match self.shelves.borrow().iter().find(|it| it.last_number() >= next) {
+                Some(shelf) => {
+                    found.extend(self.differing_on(shelf));
+                    next = shelf.last_number() + 1;
                 }
+                None => break,
+            }
+            yield_now().await;
+        }
+        found.extend(self.differing_retired());
+        found
+    }
+
+    /// One that cannot be read counts among them.
+    fn differing_on(&self, shelf: &Shelf) -> Vec<(Rc<Witness>, Vec<u8>)> {
+        let contents = shelf.pages.contents().unwrap_or_default();
+        let (mut rest, mut found) = (&contents[..], Vec::new());
+        for (witness, length) in &shelf.witnesses {
+            let page = rest.split_off(..*length);
+            if page.is_none_or(|page| self.differs(witness, page)) {
+                found.push((witness.clone(), page.unwrap_or_default().to_vec()));
             }
         }
         found
+    }
+
+    /// The others are forgotten.
+    fn differing_retired(&self) -> Vec<(Rc<Witness>, Vec<u8>)> {
+        self.retired.borrow_mut().retain(|(witness, page)| self.differs(witness, page));
+        self.retired.borrow().clone()
+    }
+
+    fn differs(&self, witness: &Witness, page: &[u8]) -> bool {
+        let mut written = witness.written.borrow_mut();
+        written.truncate(page.len());
+        let page = &page[..written.len()];
+        if page != *written && self.is_excused(witness, &written, page) {
+            written.copy_from_slice(page);
+        }
+        page != *written
     }
 
     fn is_excused(&self, witness: &Witness, written: &[u8], page: &[u8]) -> bool {
@@ -134,29 +196,48 @@ impl Witnesses {
     fn shelve(&self, taken: Vec<Rc<Witness>>, Holding { pages, lengths }: Holding) {
         let witnesses = Vec::from_iter(taken.into_iter().zip(lengths).filter(|(_, length)| *length > 0));
         let mut shelves = self.shelves.borrow_mut();
-        match shelves.back_mut().filter(|last| last.witnesses.len() + witnesses.len() <= HELD_PAGES_MAX) {
-            _ if witnesses.is_empty() => {}
-            Some(last) => {
-                last.pages.append(pages);
-                last.witnesses.extend(witnesses);
-            }
-            None => shelves.push_back(Shelf { pages, witnesses }),
+        if witnesses.is_empty() {
+            return;
+        }
+        if let Some(last) = shelves.back_mut()
+            && last.pages.append(&*pages)
+        {
+            last.witnesses.extend(witnesses);
+        } else {
+            shelves.push_back(Shelf { pages, witnesses });
         }
     }
 
-    fn forget_oldest(&self) {
-        let Some(Shelf { witnesses, .. }) = self.shelves.borrow_mut().pop_front() else { return };
-        let (mut current, mut excuses) = (self.current.borrow_mut(), self.excuses.borrow_mut());
-        for (witness, _) in witnesses {
-            let place @ (_, offset) = (witness.inode, witness.bytes.start);
-            if current.get(&place).is_some_and(|it| it.as_ptr() == Rc::as_ptr(&witness)) {
+    fn room_pages(&self) -> usize {
+        self.shelves.borrow().iter().map(Shelf::room_pages).sum()
+    }
+
+    /// The shelf that has gone longest without a write-back: since when, and its index.
+    fn stalest(&self) -> Option<(Option<Instant>, usize)> {
+        self.shelves.borrow().iter().map(Shelf::written_at).zip(0..).min()
+    }
+
+    /// Lets the pages of that shelf go, but keeps what they have shown so far.
+    fn retire_stalest(&self) {
+        let Some(shelf) = self.stalest().and_then(|(_, index)| self.shelves.borrow_mut().remove(index))
+        else {
+            return;
+        };
+        self.retired.borrow_mut().extend(self.differing_on(&shelf));
+        let mut current = self.current.borrow_mut();
+        for (witness, _) in shelf.witnesses {
+            let place = (witness.inode, witness.bytes.start);
+            witness.is_retired.set(true);
+            drop(witness);
+            if current.get(&place).is_some_and(|it| it.strong_count() == 0) {
                 current.remove(&place);
             }
-            if let Some(mut left) = excuses.remove(&offset) {
-                left.retain(|it| it.before > witness.number + 1);
-                excuses.extend((!left.is_empty()).then_some((offset, left)));
-            }
         }
+        let oldest = self.shelves.borrow().front().map_or(0, |it| it.witnesses[0].0.number);
+        self.excuses.borrow_mut().retain(|_, excuses| {
+            excuses.retain(|it| it.before > oldest);
+            !excuses.is_empty()
+        });
     }
 }
 
@@ -170,14 +251,27 @@ impl Cache {
             let written = page[..(inode.end_of_uncleared(&bytes) - start) as usize].to_vec();
             let mut current = all.current.borrow_mut();
             match current.get(&(inode.id, start)).and_then(Weak::upgrade) {
-                Some(same) if bytes.end <= same.bytes.end => _ = same.written.replace(written),
-                shorter => {
-                    // The file has grown within this page, so another witness takes over.
-                    shorter.inspect(|it| it.written.borrow_mut().clear());
-                    let (number, written) = (all.made.replace(all.made.get() + 1), written.into());
-                    let (has_left, has_differed) = Default::default();
-                    let new =
-                        Rc::new(Witness { number, inode: inode.id, bytes, written, has_left, has_differed });
+                Some(same) if bytes.end <= same.bytes.end && !same.is_retired.get() => {
+                    same.written.replace(written);
+                    same.written_at.set(now());
+                    same.has_differed.set(false);
+                }
+                earlier => {
+                    // It is retired, or the file has grown within this page. So another witness takes over.
+                    earlier.inspect(|it| {
+                        it.written.take();
+                        it.written_at.set(now());
+                    });
+                    let new = Rc::new(Witness {
+                        number: all.made.replace(all.made.get() + 1),
+                        inode: inode.id,
+                        bytes,
+                        written: written.into(),
+                        written_at: now().into(),
+                        is_retired: false.into(),
+                        has_left: false.into(),
+                        has_differed: false.into(),
+                    });
                     current.insert((inode.id, start), Rc::downgrade(&new));
                     all.wanted.borrow_mut().push_back(new);
                 }
@@ -202,12 +296,12 @@ impl Cache {
         let ((last_end, singles), bytes) = (all.singles.get(), &taken[0].bytes);
         let singles = if count == 1 && last_end == bytes.start { singles % SINGLES_MAX + 1 } else { 0 };
         all.singles.set((bytes.end, singles));
-        if singles == SINGLES_MAX {
-            // A drop sends each page only when the last is answered. This has the rest sent together, and runs on by itself.
-            drop(self.kernel.send_dirty_pages_of(inode, bytes.end..u64::MAX, false));
-        }
-        match self.hold(&taken).await {
+        match self.hold(file, &taken).await {
             Some(holding) if file.is_mapped() => {
+                if singles == SINGLES_MAX {
+                    // A drop sends each page only when the last is answered. This has the rest sent together, and runs on by itself.
+                    drop(self.kernel.send_dirty_pages_of(inode, bytes.end..u64::MAX, false));
+                }
                 all.shelve(taken, holding);
                 self.make_room_beside(file);
             }
@@ -217,19 +311,29 @@ impl Cache {
     }
 
     /// Takes whichever pages are now in the places of these `witnesses`, which are of one inode.
-    async fn hold(&self, witnesses: &[Rc<Witness>]) -> Option<Holding> {
+    async fn hold(&self, file: &File, witnesses: &[Rc<Witness>]) -> Option<Holding> {
         let pages = witnesses.iter().map(|it| it.bytes.clone()).collect();
-        timeout(REACH_MAX, self.kernel.hold_pages(witnesses[0].inode, pages)).await.ok().flatten()
+        let inode = witnesses[0].inode;
+        let only_user = file
+            .pages()
+            .readers
+            .last
+            .get()
+            .filter(|_| file.any_inode(|it| it.id == inode && it.opens.get() == 1));
+        timeout(REACH_MAX, self.kernel.hold_pages(inode, pages, only_user)).await.ok().flatten()
     }
 
-    /// The file with the most witnesses makes way, so that a large one takes none from the others.
+    /// A file with over half of the room makes way, so that a large one takes none from the others. Otherwise the stalest does.
     fn make_room_beside(&self, file: &Rc<File>) {
-        let shelves = |file: &Rc<File>| file.pages().witnesses.shelves.borrow().len();
+        let room = |file: &Rc<File>| file.pages().witnesses.room_pages();
         let mut files = Vec::from_iter(self.witnessed.borrow().iter().filter_map(Weak::upgrade));
-        files.retain(|other| shelves(other) > 0 && !Rc::ptr_eq(other, file));
-        files.insert(0, file.clone());
-        if files.iter().map(shelves).sum::<usize>() > SHELVES_MAX {
-            files.iter().max_by_key(|it| shelves(it)).inspect(|it| it.pages().witnesses.forget_oldest());
+        files.retain(|other| room(other) > 0 && !Rc::ptr_eq(other, file));
+        files.push(file.clone());
+        while files.iter().map(room).sum::<usize>() > ROOM_PAGES {
+            let stalest =
+                || files.iter().filter(|it| room(it) > 0).min_by_key(|it| it.pages().witnesses.stalest());
+            let large = files.iter().find(|it| room(it) > ROOM_PAGES / 2);
+            large.or_else(stalest).expect("some take room").pages().witnesses.retire_stalest();
         }
         self.witnessed.replace(files.iter().map(Rc::downgrade).collect());
     }
@@ -262,28 +366,50 @@ impl Cache {
     /// Whether a copy has been lost since this last said so. Unless it `is_thorough`, it gives a page that may be dirty
     /// until the next time to be written back, which spares a call.
     pub async fn has_lost_copy(&self, file: &File, is_thorough: bool) -> bool {
-        let all = &file.pages().witnesses;
-        let mut suspects = Vec::from_iter(all.differing().into_iter().map(|(witness, _)| witness));
+        let (all, began) = (&file.pages().witnesses, now());
+        let mut seen = all.differing().await;
+        // Some have been written back meanwhile.
+        seen.retain(|(witness, page)| page.is_empty() || all.differs(witness, page));
+        let mut suspects = Vec::from_iter(seen.into_iter().map(|(witness, _)| witness));
         suspects.retain(|it| it.has_differed.replace(true) || it.has_left.get() || is_thorough);
         let in_doubt = Vec::from_iter(suspects.iter().filter(|it| !it.has_left.get()).cloned());
         for some in in_doubt.chunk_by(|a, b| a.inode == b.inode).flat_map(|it| it.chunks(HELD_PAGES_MAX)) {
             self.find_out_which_have_left(file, some).await;
         }
-        if !suspects.iter().any(|it| it.has_left.get()) {
+        if is_thorough {
+            _ = timeout(DIRTYING_MAX, self.await_write_backs(file, &in_doubt, began)).await;
+        }
+        let left = FxHashSet::from_iter(suspects.iter().filter(|it| it.has_left.get()).map(|it| it.number));
+        if left.is_empty() {
             return false;
         }
         // Before Linux 6.16 a page can go before its last write-back has arrived.
         let mut is_lost = self.finish_write_backs(&file.inodes(), &WHOLE_FILE).await.is_err();
-        for (witness, page) in all.differing().into_iter().filter(|(it, _)| it.has_left.get()) {
+        for (witness, page) in all.differing().await.into_iter().filter(|(it, _)| left.contains(&it.number)) {
             witness.written.replace(page);
             is_lost = true;
         }
         is_lost
     }
 
+    /// Waits until these have been written back, or have left. The block layer dirties a page again only after its read
+    /// has returned (`bio_check_pages_dirty`), so a sync can miss it. One that stays clean has a copy still under way.
+    async fn await_write_backs(&self, file: &File, witnesses: &[Rc<Witness>], since: Instant) {
+        let awaited = || {
+            let all = witnesses.iter().filter(|it| it.written_at.get() < since && !it.has_left.get());
+            all.map(|it| it.bytes.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end))
+        };
+        while let Some(bytes) = awaited()
+            && self.clean_pages(file, bytes).await
+            && awaited().is_some()
+        {
+            sleep(PATIENCE / 10).await;
+        }
+    }
+
     /// A page that is present is the witness itself, unless its fill has said otherwise by then.
     async fn find_out_which_have_left(&self, file: &File, witnesses: &[Rc<Witness>]) {
-        let lengths = self.hold(witnesses).await.map(|holding| holding.lengths);
+        let lengths = self.hold(file, witnesses).await.map(|holding| holding.lengths);
         for (index, witness) in witnesses.iter().enumerate() {
             match &lengths {
                 Some(lengths) if lengths[index] > 0 => continue,

@@ -29,6 +29,7 @@ pub enum Zeroing {
 #[derive(Default)]
 pub struct Readers {
     first: Cell<Option<u32>>,
+    pub last: Cell<Option<u32>>,
     are_several: Cell<bool>,
 }
 
@@ -36,6 +37,7 @@ impl Readers {
     pub fn add(&self, thread: u32) {
         self.are_several.set(self.include_other_than(thread));
         self.first.update(|first| first.or(Some(thread)));
+        self.last.set(Some(thread));
     }
 
     /// All the threads outside our PID namespace have the id 0.

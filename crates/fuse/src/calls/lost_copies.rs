@@ -2,12 +2,13 @@
 
 use std::rc::Rc;
 
-use allmend_env::spawn;
+use allmend_env::{now, spawn};
 use allmend_fs::Error;
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::{Adapter, errno};
+use crate::cache::inodes::File;
 
 impl Adapter {
     /// Records any such loss, so that it is reported as that of a store would be. Returns whether there was one.
@@ -16,19 +17,28 @@ impl Adapter {
         if !file.is_mapped() || file.pages().witnesses.is_empty() {
             return Ok(false);
         }
-        let _hearing = file.pages().witnesses.hearing.lock().await;
-        let is_lost = Box::pin(self.cache.has_lost_copy(file, is_thorough)).await;
-        if is_lost {
-            tracing::warn!(
-                "a copy into a mapping of inode {} came after its pages had been dropped",
-                file.id
-            );
-            Box::pin(self.fs.record_lost_stores(&open.handle, &Error::WritesLost)).await.map_err(errno)?;
+        let (witnesses, asked) = (&file.pages().witnesses, now());
+        let _hearing = witnesses.hearing.lock().await;
+        let began = now();
+        if witnesses.cleared_at.get() > Some(asked) {
+            return Ok(false);
+        } else if Box::pin(self.cache.has_lost_copy(file, is_thorough)).await {
+            return self.record_lost_copy(open).await.map(|()| true);
+        } else if is_thorough {
+            witnesses.cleared_at.set(Some(began));
         }
-        Ok(is_lost)
+        Ok(false)
     }
 
-    /// The same for every file. It fails if there was one.
+    async fn record_lost_copy(&self, open: &OpenFile) -> Result<(), Errno> {
+        tracing::warn!(
+            "a copy into a mapping of inode {} came after its pages had been dropped",
+            open.file().id
+        );
+        Box::pin(self.fs.record_lost_stores(&open.handle, &Error::WritesLost)).await.map_err(errno)
+    }
+
+    /// Records such losses in every file. It fails if there was one.
     pub(super) async fn expect_no_lost_copies(&self) -> Result<(), Errno> {
         let mut is_any_lost = false;
         for open in self.witnessed_files() {
@@ -41,17 +51,36 @@ impl Adapter {
     pub(super) fn look_for_lost_copies(&self) {
         for open in self.witnessed_files() {
             if open.file().pages().witnesses.hearing.try_lock().is_ok() {
-                self.start_hearing(open, false);
+                self.start_hearing(open.file().clone());
             }
         }
     }
 
-    /// Starts to look at one. `open` is kept only if there may be a loss to record through it.
-    pub(super) fn start_hearing(&self, open: Rc<OpenFile>, is_thorough: bool) {
-        if open.file().is_mapped() && open.file().pages().witnesses.any_differs() {
+    /// A descriptor is kept only if there may be a loss to record through it.
+    fn start_hearing(&self, file: Rc<File>) {
+        let this = self.this.upgrade().expect("it is in use");
+        spawn(async move {
+            if file.pages().witnesses.any_is_found_to_differ().await
+                && let Some(open) = this.witnessed_files().iter().find(|it| it.file().id == file.id)
+            {
+                // Only a node that has stopped cannot record it, and that confirms nothing.
+                _ = this.record_lost_copies(open, false).await;
+            }
+        });
+    }
+
+    /// Must come before the release of `open`. After that of a file's last mapper, no page is written back any more.
+    pub(super) fn hear_last_witnesses(&self, open: Rc<OpenFile>) {
+        let file = open.file();
+        let is_another = |(_, it): &(_, Rc<OpenFile>)| it.file().id == file.id && !Rc::ptr_eq(it, &open);
+        if open.is_mapper()
+            && !file.pages().witnesses.is_empty()
+            && !self.handles.mappers().iter().any(is_another)
+            && file.pages().witnesses.any_differs()
+        {
             let this = self.this.upgrade().expect("it is in use");
-            // Only a node that has stopped cannot record it, and that confirms nothing.
-            spawn(async move { this.record_lost_copies(&open, is_thorough).await });
+            file.pages().witnesses.dismiss();
+            spawn(async move { this.record_lost_copy(&open).await });
         }
     }
 

@@ -132,8 +132,8 @@ impl Adapter {
     }
 
     /// Makes the stores to a file durable, before `thread` gives up a lock on it. The next holder would go on without them
-    /// if this node died. It fails if that thread is killed, if the node has stopped, or if the stores cannot be had from
-    /// the kernel. It can be dropped at any time.
+    /// if this node died. It fails if that thread is killed, if the node has stopped, or if the stores are lost, or cannot
+    /// be had from the kernel. It can be dropped at any time.
     pub(super) async fn save_before_unlock(&self, open: &Rc<OpenFile>, thread: u32) -> Result<(), Errno> {
         let file = open.file().clone();
         // What a drop or a `munmap` has written back may not be durable yet.
@@ -142,15 +142,16 @@ impl Adapter {
         }
         let this = self.this.upgrade().expect("it is in use");
         let open = open.clone();
-        // Writes that the disk refuses stay to be reported through their descriptors.
+        // What the disk refuses of other files stays to be reported through their descriptors.
         let save = spawn(async move {
             // The stores may refer to what has been written to other files, as an index does to its log.
             _ = this.fs.sync().await;
             let mut collected = this.collect_stores_of(&file, thread).await;
-            if this.record_lost_copies(&open, true).await != Ok(false) {
+            let is_heard = this.record_lost_copies(&open, true).await.is_ok();
+            // It fails for any loss that no `fsync` through this descriptor has reported.
+            if this.fs.flush(&open.handle).await.is_err() || !is_heard {
                 collected = Err(Errno::IO);
             }
-            _ = this.fs.flush(&open.handle).await;
             collected.and(this.fs.expect_not_stopped().map_err(errno))
         });
         let killed = async {

@@ -131,6 +131,7 @@ impl Adapter {
                 failpoint("fuse.fill.after_size").await;
             } else if !is_spoilt {
                 fill.finish();
+                self.cache.drop_after_punches(inode, &bytes, &data);
                 if file.is_mapped() {
                     self.pins.may_be_mapped(file);
                     self.offers.withdraw_all();

@@ -2,6 +2,10 @@
 
 use crate::callers::procfs::read;
 use crate::callers::syscall::registers;
+use crate::mountpoint::Connection;
+
+/// To look at more descriptors would take longer than to read the machine's list of locks, which can wait for milliseconds.
+const SEARCHED_MAX: usize = 64;
 
 /// See [`Kernel::keeps_descriptor`](allmend_fuse::Kernel::keeps_descriptor). To list descriptors takes less than to see the call.
 pub fn keeps_descriptor(thread: u32, ino: u64) -> bool {
@@ -15,6 +19,30 @@ pub fn keeps_descriptor(thread: u32, ino: u64) -> bool {
 /// See [`Kernel::has_as_output`](allmend_fuse::Kernel::has_as_output).
 pub fn has_as_output(thread: u32, ino: u64) -> bool {
     ["1", "2"].iter().any(|fd| is_open_on(thread, fd, ino))
+}
+
+/// Whether a file that is open only once, by the process of `thread`, has a write lease (`F_SETLEASE`). FUSE hears of none.
+pub fn has_write_lease(thread: u32, Connection { major, minor }: Connection, ino: u64) -> bool {
+    let listed = std::fs::read_dir(format!("/proc/{thread}/fdinfo")).into_iter().flatten().flatten();
+    let all = Vec::from_iter(listed.filter_map(|it| it.file_name().into_string().ok()).take(SEARCHED_MAX));
+    let locks = match all.len() {
+        0 | SEARCHED_MAX => std::fs::read("/proc/locks").ok(),
+        _ => all
+            .iter()
+            .rfind(|fd| is_open_on(thread, fd, ino))
+            .and_then(|fd| read(thread, &format!("fdinfo/{fd}"))),
+    };
+    let is_it = |line| write_lease_in(line, (major, minor)).is_some_and(|(_, leased)| leased == ino);
+    String::from_utf8_lossy(&locks.unwrap_or_default()).lines().any(is_it)
+}
+
+/// The process and the file of a write lease on a device, by this line of `/proc/locks` or of `fdinfo`.
+pub fn write_lease_in(line: &str, (major, minor): (u32, u32)) -> Option<(u32, u64)> {
+    let mut words = line.split_ascii_whitespace().skip_while(|word| *word != "LEASE").skip(1);
+    let [state, kind, pid, file] = [words.next()?, words.next()?, words.next()?, words.next()?];
+    let ino = file.strip_prefix(&format!("{major:02x}:{minor:02x}:"))?.parse().ok()?;
+    // One that is being broken shows what it is to become.
+    (kind == "WRITE" || state == "BREAKING").then_some((pid.parse().ok()?, ino))
 }
 
 /// This makes no call on the file. A descriptor that only holds a path does not count, since its close ends no lock.

@@ -11,6 +11,7 @@ use allmend_fuse::{HELD_PAGES_MAX, HeldPages};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
+use rustix::param::page_size;
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, tee};
 
 /// A group of fanotify, for [`unheard`]. A node that may not have one has no read gate either.
@@ -23,24 +24,25 @@ static VIEW: Mutex<Option<Pipe>> = Mutex::new(None);
 pub struct Pipe {
     exit: OwnedFd,
     entry: OwnedFd,
+    pages: usize,
 }
 
 impl Pipe {
-    pub fn for_pages() -> Option<Self> {
+    pub fn for_pages(count: usize) -> Option<Self> {
         let mut view = VIEW.lock().expect("nothing panics with it");
-        *view = view.take().or_else(Self::new);
-        view.as_ref().and_then(|_| Self::new())
+        *view = view.take().or_else(|| Self::new(HELD_PAGES_MAX));
+        view.as_ref().and_then(|_| Self::new(count))
     }
 
-    fn new() -> Option<Self> {
+    fn new(room_pages: usize) -> Option<Self> {
         let (exit, entry) = pipe_with(PipeFlags::CLOEXEC | PipeFlags::NONBLOCK).ok()?;
-        fcntl_setpipe_size(&entry, capacity_bytes()).ok()?;
-        Some(Self { exit, entry })
+        fcntl_setpipe_size(&entry, room_pages * page_size()).ok()?;
+        Some(Self { exit, entry, pages: 0 })
     }
 
     /// Takes these parts of `pages` from `file`, and gives the number of bytes of each. It uses no other descriptor of
     /// its thread but [`GROUP`].
-    pub fn take(&self, file: OwnedFd, pages: &[Range<u64>]) -> Option<Vec<usize>> {
+    pub fn take(&mut self, file: OwnedFd, pages: &[Range<u64>]) -> Option<Vec<usize>> {
         let (path, how) =
             (format!("/proc/self/fd/{}", self.entry.as_raw_fd()), OFlags::NONBLOCK | OFlags::CLOEXEC);
         let entry = rustix::fs::open(path, how | OFlags::WRONLY, Mode::empty()).ok()?;
@@ -54,7 +56,9 @@ impl Pipe {
                 taken => taken.ok(),
             }
         };
-        pages.iter().map(take).collect()
+        let lengths: Vec<_> = pages.iter().map(take).collect::<Option<_>>()?;
+        self.pages += lengths.iter().filter(|length| **length > 0).count();
+        Some(lengths)
     }
 }
 
@@ -68,15 +72,21 @@ impl HeldPages for Pipe {
         Some(contents)
     }
 
-    fn append(&mut self, more: Box<dyn HeldPages>) {
-        let more = (more as Box<dyn Any>).downcast::<Self>().expect("all pages are held in pipes");
+    fn append(&mut self, more: &dyn HeldPages) -> bool {
+        let more = (more as &dyn Any).downcast_ref::<Self>().expect("all pages are held in pipes");
+        let pages = self.pages + more.pages;
+        if pages > HELD_PAGES_MAX || fcntl_setpipe_size(&self.entry, pages * page_size()).is_err() {
+            return false;
+        }
         splice(&more.exit, None, &self.entry, None, capacity_bytes(), SpliceFlags::NONBLOCK)
             .expect("one pipe has pages, and the other has room");
+        self.pages = pages;
+        true
     }
 }
 
 fn capacity_bytes() -> usize {
-    HELD_PAGES_MAX * rustix::param::page_size()
+    HELD_PAGES_MAX * page_size()
 }
 
 /// Another descriptor of `file`, whose reads pass the read gate: write-backs must go on while that is shut. The kernel

@@ -395,8 +395,13 @@ impl Kernel for Device {
         self.own_calls.write_back(inode, bytes, waits).boxed_local()
     }
 
-    fn hold_pages(&self, inode: NodeId, parts: Vec<Range<u64>>) -> LocalBoxFuture<'static, Option<Holding>> {
-        self.own_calls.hold_pages(inode, parts).boxed_local()
+    fn hold_pages(
+        &self,
+        inode: NodeId,
+        parts: Vec<Range<u64>>,
+        only_user: Option<u32>,
+    ) -> LocalBoxFuture<'static, Option<Holding>> {
+        self.own_calls.hold_pages(inode, parts, only_user).boxed_local()
     }
 
     fn has_futexes(&self) -> bool {

@@ -29,6 +29,7 @@ use rustix::io::Errno;
 use super::held_pages::{GROUP, Pipe};
 use super::waker;
 use crate::apart::{ClosedApart, apart};
+use crate::callers::descriptors::has_write_lease;
 use crate::callers::futexes;
 use crate::mountpoint::spare::clone_mount;
 use crate::mountpoint::{Connection, MountTable};
@@ -216,10 +217,16 @@ impl OwnCalls {
         &self,
         inode: NodeId,
         parts: Vec<Range<u64>>,
+        only_user: Option<u32>,
     ) -> impl Future<Output = Option<Holding>> + use<> {
         let inode = self.handle(inode);
         let hold = move |shared: &Shared| {
-            let (file, pipe, mut lengths) = (shared.reach_by_spare(inode)?, Pipe::for_pages()?, None);
+            let (file, mut pipe, mut lengths) =
+                (shared.reach_by_spare(inode)?, Pipe::for_pages(parts.len())?, None);
+            let ino = statx(&file, AtFlags::STATX_DONT_SYNC)?.stx_ino;
+            if only_user.is_some_and(|thread| has_write_lease(thread, shared.connection, ino)) {
+                return None;
+            }
             // The file and the pipe are opened anew through `/proc/self`, which shows the table of the process.
             let take = |_: &OwnedFd| lengths.replace(pipe.take(open_to_read(&file)?, &parts)?).map(drop);
             shared.call_apart(GROUP.as_ref().unwrap_or(&file), take);

@@ -7,6 +7,8 @@ use std::os::fd::{AsRawFd, OwnedFd};
 
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
 
+use crate::callers::descriptors::write_lease_in;
+
 /// Files that are held with a write lease, one for each mount of the file system that `group` guards. It is empty if the
 /// gate is open for all those mounts, since no read of theirs can then be waiting there.
 pub fn behind(group: &OwnedFd) -> Vec<OwnedFd> {
@@ -17,7 +19,7 @@ pub fn behind(group: &OwnedFd) -> Vec<OwnedFd> {
     };
     let Some(device) = marked("sdev:").next().map(|it| (it >> 20, it & 0xf_ffff)) else { return Vec::new() };
     let locks = fs::read_to_string("/proc/locks").unwrap_or_default();
-    let mut holders = Vec::from_iter(locks.lines().filter_map(|line| holder_in(line, device)));
+    let mut holders = Vec::from_iter(locks.lines().filter_map(|line| Some(write_lease_in(line, device)?.0)));
     holders.sort_unstable();
     holders.dedup();
     let mut files = Vec::from_iter(holders.into_iter().flat_map(|pid| leased_by(pid, device)));
@@ -29,20 +31,11 @@ pub fn behind(group: &OwnedFd) -> Vec<OwnedFd> {
     files.into_iter().map(|(_, file)| file).collect()
 }
 
-/// The process that has a write lease on a file of `device`, by this line of `/proc/locks` or of `fdinfo`.
-fn holder_in(line: &str, (major, minor): (u32, u32)) -> Option<u32> {
-    let mut words = line.split_ascii_whitespace().skip_while(|word| *word != "LEASE").skip(1);
-    let [state, kind, pid, file] = [words.next()?, words.next()?, words.next()?, words.next()?];
-    // One that is being broken shows what it is to become.
-    let is_for_writing = kind == "WRITE" || state == "BREAKING";
-    pid.parse().ok().filter(|_| is_for_writing && file.starts_with(&format!("{major:02x}:{minor:02x}:")))
-}
-
 /// Those files of a process, each with the number of its mount.
 fn leased_by(pid: u32, device: (u32, u32)) -> impl Iterator<Item = (u32, OwnedFd)> {
     fs::read_dir(format!("/proc/{pid}/fdinfo")).into_iter().flatten().filter_map(move |entry| {
         let entry = entry.ok()?;
-        fs::read_to_string(entry.path()).ok()?.lines().find_map(|line| holder_in(line, device))?;
+        fs::read_to_string(entry.path()).ok()?.lines().find_map(|line| write_lease_in(line, device))?;
         let path = format!("/proc/{pid}/fd/{}", entry.file_name().to_str()?);
         let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
         // The number may stand for another file by now, and no other file system must get a mark.
