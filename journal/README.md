@@ -186,7 +186,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bugs/a-rename-between-two-links-can-be-refused.md)
 - [A dead mount calls file handles stale](bugs/a-dead-mount-calls-handles-stale.md)
-- [A node's new process forgot for whom it was sparing deleted files](bugs/a-new-process-forgot-whom-it-spared-for.md)
 - [A program that another node has renamed keeps its old path in `/proc`](bugs/a-renamed-program-keeps-its-old-path.md)
 - [A repair on a full thin disk left a volume that nobody could mount](bugs/a-repair-on-a-full-thin-disk-locked-the-volume.md)
 - [A ring was taken for idle, or not seen, and its read or append was lost](bugs/a-ring-was-not-seen.md)
@@ -245,6 +244,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A barred job's read said `EPERM` for `EIO`](bugs/a-barred-jobs-read-said-eperm.md)
 - [A hand-over stood for ten seconds, and was refused](bugs/a-hand-over-stood-for-ten-seconds.md)
 - [A successor that was fenced while it took over did not end](bugs/a-fenced-successor-did-not-end.md)
+- [A reload of all nodes lost the locks of the last](bugs/a-reload-of-all-lost-locks.md)
+- [Files were freed while a mount that had them open waited for its successor](bugs/spared-files-were-freed.md)
+- [A node's new process forgot for whom it was sparing deleted files](bugs/a-new-process-forgot-whom-it-spared-for.md)
 - [A mount that was changing hands showed a false end of file](bugs/a-false-end-between-two-nodes.md)
 - [Every successor panicked over a descriptor that it was to discard](bugs/every-successor-panicked.md)
 - [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)

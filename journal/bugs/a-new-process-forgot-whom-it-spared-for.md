@@ -20,11 +20,11 @@ To pass the list on would cost nothing in calm times, but the encoding of a bequ
 [A later check](../checks/promise-check-da52e03c.md) met it with no upgrade and no fresh mount. A death counts only for files that are found closed after it, so that none is spared for ever.
 But a successor dated its own from the *end* of its takeover, and so freed whatever it had swept during it. `Spared::end_transit` now forgets those findings.
 
-## What is left
+## A fresh mount
 
-A node that is mounted afresh knows of no earlier death either, and frees the orphans that it finds in its slot or adopts. The same rule would mend that, but then the space of a crashed node's deleted files
-would come back a minute late after every mount. The better mend is for the view to carry the recent deaths, which changes the format. The window is as long as the fenced node stays away, and the job gets an error, never wrong bytes.
+A node that was mounted afresh knew of no earlier death either. It now looks at the slots as it joins: if the last end in any was the death of a node that rejoins, it counts its own start as a death.
+That needs no clock and no new format. It errs towards sparing, since a slot says so until its next tenant has ended. So on such a volume a new mount frees what others have heard of a minute late.
 
 ## Tests
 
-In `crates/fs/tests/fs/successors.rs`: `they_outlive_an_upgrade_of_the_node_that_spares_them`, `they_outlive_a_takeover_of_that_node_during_which_it_sweeps`, and `they_outlive_a_restart_of_the_node_that_spares_them`, which is expected to fail.
+In `crates/fs/tests/fs/successors.rs`: `they_outlive_an_upgrade_of_the_node_that_spares_them`, `they_outlive_a_takeover_of_that_node_during_which_it_sweeps`, and `they_outlive_a_restart_of_the_node_that_spares_them`.

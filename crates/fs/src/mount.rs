@@ -93,6 +93,9 @@ impl Fs {
         let fs = Rc::new_cyclic(|this| Self::new(this, superblock, disk, cluster, journal, sizes));
         fs.orphans.spared.rejoins.set(rejoins);
         fs.orphans.spared.is_in_transit.set(config.is_successor);
+        if fs.cluster.may_await_successor() {
+            fs.orphans.spared.note_death(fs.cluster.me());
+        }
         mounted.replace(Rc::downgrade(&fs));
         let watched = fs.clone();
         let watchdog = env::spawn(async move {

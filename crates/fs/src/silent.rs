@@ -102,7 +102,7 @@ impl Fs {
         drop(guard);
         // If this node died with it, nobody could pin it until the replay.
         self.locks.forget(key);
-        if let Some(node) = pinners.first() {
+        if let Some(node) = pinners.iter().find(|node| view.lingering.contains(node)) {
             reached("a writer waited for a dead node's pages");
             let file = self.describe_lock(Lock::File(file));
             tracing::info!("a change to {file} waits until the pages that node {node} had are gone");

@@ -75,7 +75,7 @@ impl Fs {
             let is_sure = self.is_open_or_in_trust(file)
                 || !is_stalled(&self.cluster.view()) && self.seems_open(file).await?;
             return Ok(if is_sure { Outcome::InUse } else { Outcome::InDoubt });
-        } else if !fields.has(Flag::Deleting) && self.is_spared(file) {
+        } else if !fields.has(Flag::Deleting) && self.is_spared(file, locked.guard()).await? {
             env::reached("an orphan was spared for a successor");
             return Ok(Outcome::InDoubt);
         } else if fields.is_kept() && locked.has_unwritten() {

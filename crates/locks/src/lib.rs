@@ -38,6 +38,7 @@ use futures::future::LocalBoxFuture;
 
 pub use guard::{Birth, Guard, Pin};
 pub use key::{Key, Mode};
+pub use lingering::REJOINING_TIME;
 pub use locks::{Locks, never_waiting_for};
 pub use stats::{Hot, Stats, Wait};
 

@@ -11,10 +11,13 @@ use std::cmp::Reverse;
 use std::rc::Rc;
 
 use allmend_cluster::{Member, Standing, View};
+use allmend_env::{Instant, now};
 use allmend_format::keepers::KEEPERS_MAX;
 use allmend_format::{NodeId, Rack};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::lingering::REJOINING_TIME;
 
 use crate::Key;
 
@@ -74,6 +77,8 @@ pub(crate) struct Placement {
     pub has_silent: bool,
     /// See [`View::lingering`].
     pub lingering: Vec<NodeId>,
+    /// The dead nodes that rejoin, and when each was seen to go. One is dropped with the first view after [`REJOINING_TIME`].
+    pub rejoining: Vec<(NodeId, Instant)>,
     candidates: Rc<[Candidates]>,
 }
 
@@ -85,6 +90,7 @@ impl Placement {
             members: Vec::new(),
             has_silent: false,
             lingering: Vec::new(),
+            rejoining: Vec::new(),
             candidates: vec![Candidates::new(); partitions.into()].into(),
         }
     }
@@ -93,13 +99,20 @@ impl Placement {
     pub(crate) fn next(&self, view: &View) -> Self {
         let mut members = vec![None; view.members.last().map_or(0, |last| usize::from(last.node.slot.0) + 1)];
         view.members.iter().for_each(|member| members[usize::from(member.node.slot.0)] = Some(*member));
-        let next = Self {
+        let mut next = Self {
             view_number: view.number,
             members,
             has_silent: view.members.iter().any(|member| member.standing.is_silent()),
             lingering: view.lingering.clone(),
+            rejoining: self.rejoining.clone(),
             candidates: self.candidates.clone(),
         };
+        next.rejoining.retain(|(_, since)| since.elapsed() < REJOINING_TIME);
+        for Member { node, standing, traits } in self.members.iter().flatten() {
+            if traits.rejoins() && *standing != Standing::Leaving && !next.is_member(*node) {
+                next.rejoining.push((*node, now()));
+            }
+        }
         let active = view.members.iter().filter(|member| member.standing == Standing::Active);
         let active = Vec::from_iter(active.map(|member| (member.node, member.traits.rack())));
         let newcomers = Vec::from_iter(active.iter().copied().filter(|(node, _)| !self.is_active(*node)));
@@ -162,7 +175,11 @@ impl Placement {
 
     /// Whether the tables must go on listing what it holds, or held when it died.
     pub(crate) fn is_remembered(&self, node: NodeId) -> bool {
-        self.is_member(node) || self.lingering.contains(&node)
+        self.is_member(node) || self.remembered_dead().any(|dead| dead == node)
+    }
+
+    pub(crate) fn remembered_dead(&self) -> impl Iterator<Item = NodeId> {
+        self.lingering.iter().copied().chain(self.rejoining.iter().map(|(node, _)| *node))
     }
 
     pub(crate) fn is_active(&self, node: NodeId) -> bool {

@@ -24,14 +24,15 @@ use crate::recovery::{Recovered, recover};
 use crate::sectors::slots::Reading;
 use crate::{Error, Replay, Result};
 
-/// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there.
+/// Gives a slot to a registrant that listens on `address`, and writes its first heartbeat there. Returns also the traits of
+/// the slot's last tenant.
 pub(crate) async fn take_slot(
     me: &Rc<Registrant>,
     address: SocketAddr,
     protocols: Protocols,
     traits: Traits,
     replay: &Replay,
-) -> Result<NodeId> {
+) -> Result<(NodeId, Traits)> {
     clear_if_abandoned(me).await?;
     me.disk.rely_on_reservation();
     if !me.disk.is_reserved().await? {
@@ -42,7 +43,13 @@ pub(crate) async fn take_slot(
     if head.exclusive.is_none() {
         me.disk.anchor_reservation(head.sentinel.0).await?;
     }
-    Claim { me, address, protocols, traits, replay, unwritable: RefCell::default() }.find_slot().await
+    let claim = Claim { me, address, protocols, traits, replay, unwritable: RefCell::default() };
+    let controls = claim.only_open(me.agreed_controls().await?);
+    let node = claim.find_slot(controls.clone()).await?;
+    Ok((
+        node,
+        controls.iter().find(|(slot, _)| *slot == node.slot).map(|(_, it)| it.traits).unwrap_or_default(),
+    ))
 }
 
 /// Fails if a live node has no version of the protocol in common with this one. Once in the view, the two
@@ -62,6 +69,17 @@ pub(crate) async fn check_protocols(
         }
     }
     Ok(())
+}
+
+/// Whether the last end in this slot was the death of a node whose `traits` say that it rejoins. One that has stated nothing
+/// is taken to be like this one, which `rejoins` or does not.
+pub(crate) fn may_await_successor(control: &Control, traits: Traits, rejoins: bool) -> bool {
+    let has_died = control.tenant.as_ref().is_some_and(|tenant| tenant.fenced)
+        || control
+            .last_recovery
+            .as_ref()
+            .is_some_and(|it| it.generation.wrapping_add(1) == control.generation);
+    has_died && (traits.rejoins() || traits == Traits::default() && rejoins)
 }
 
 /// Takes a registrant that has just become `node` into the view.
@@ -119,8 +137,7 @@ struct Claim<'a> {
 
 impl Claim<'_> {
     /// Claims the slot that this name had, or else a free one, or else that of a dead node.
-    async fn find_slot(&self) -> Result<NodeId> {
-        let mut controls = self.only_open(self.me.agreed_controls().await?);
+    async fn find_slot(&self, mut controls: Vec<(Slot, Control)>) -> Result<NodeId> {
         // A node that cannot stay must not claim a slot even briefly, or it would turn away others that join.
         check_protocols(self.me, self.protocols, &controls).await?;
         if !self.me.name.is_empty() {

@@ -4,7 +4,8 @@
 //! then ends the trusts. If either trustee says that it had them until then, they were never free. Otherwise the
 //! successor lets go again, and says whose locks are lost.
 //!
-//! A node that is alone needs no trustee. Its successor keeps the locks if nobody else has joined in between.
+//! A node that is alone needs no trustee. Its successor keeps the locks if nobody else has joined in between. So a
+//! node with nothing to keep takes trustees too: they wait for its successor, and do not find themselves alone.
 
 use std::cmp::Reverse;
 use std::time::Duration;
@@ -133,9 +134,6 @@ impl Fs {
     /// Asks each member at most once. False if it is worth trying again.
     async fn find_trustees(&self, bequest: &mut Bequest) -> Result<bool> {
         let (view, Estate { open, locked, .. }) = (self.cluster.view(), &bequest.estate);
-        if open.is_empty() && locked.is_empty() {
-            return Ok(true);
-        }
         if view.members.len() == 1 {
             bequest.admissions = Some(self.cluster.admissions());
             return Ok(true);

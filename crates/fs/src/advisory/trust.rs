@@ -163,7 +163,7 @@ impl Fs {
         let (id, trust) = (estate.id, Rc::new(Trust { from, running, tables, open, pins }));
         trusts.held.borrow_mut().insert(id, trust.clone());
 
-        let (pins, ()) = futures::join!(self.pin_estate(&estate), self.find_programs(&trust));
+        let (pins, ()) = futures::future::join(self.pin_estate(&estate), self.find_programs(&trust)).await;
         failpoint("fs.trust.after_pins").await;
         // Whoever has passed over that node's locks has had a view in which it had expired. The grants have brought
         // that view here.

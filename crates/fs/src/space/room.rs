@@ -99,11 +99,17 @@ impl Allocator {
             env::reached("the ledger was full of orphans");
             let is_full_with = |orphans| self.ledger.borrow().is_full_with(orphans, &self.orphans, open_for);
             let is_full = || is_full_with(self.ledger.borrow().orphans());
-            self.sacrifice(Sacrifice::NeverSeenOpen);
+            self.sacrifice(Sacrifice::Unpinned);
             self.sweep_all(Busy::Skip).await;
             let mut left = if is_full() { self.sweep_all(Busy::Wait).await } else { Vec::new() };
-            if is_full() && self.sacrifice(Sacrifice::All) {
-                left = self.sweep_all(Busy::Wait).await;
+            let kept = self.ledger.borrow().share(OPEN_ORPHANS_MAX / 2);
+            for which in [Sacrifice::PinnedBeyond(kept), Sacrifice::All] {
+                // Other calls may have filled it again, and that is no reason.
+                let missed = left.iter().filter(|file| self.orphans.spared.may_be_missed(**file)).count();
+                let is_due = if which == Sacrifice::All { is_full_with(missed) } else { missed > kept };
+                if is_due && self.sacrifice(which) {
+                    left = self.sweep_all(Busy::Wait).await;
+                }
             }
             // Only what is known to be open is a reason to refuse. For the rest the call waits.
             left.retain(|file| self.ledger.borrow().lists(*file) && !self.orphans.is_in_doubt(*file));

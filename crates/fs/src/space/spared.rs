@@ -1,25 +1,23 @@
 //! Orphans that nobody has open, but that a successor may be about to open again.
 //!
-//! A fenced node's pins end with it. If it rejoins, its programs still have its files open, some of them without a name.
-//! Nobody knows which, so for a while no orphan is freed that the node can have heard of. A shortage ends that early,
-//! and last for the files that are known to have been open. A full quota ends it for all but those.
+//! If a fenced node rejoins, its programs still have its files open, some of them without a name. The lock table keeps its
+//! pins, but can lose them with its keepers. So for a while no orphan is freed that the node can have heard of. A full ledger
+//! ends that for the files of which there is no pin, and a full volume for all. A full quota ends it for all but those that
+//! were seen open.
 //! A file that is freed too soon fails its programs, loudly.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
-use std::time::Duration;
 
 use allmend_cluster::{Member, Standing, View};
 use allmend_env::{Instant, now, reached, spawn};
 use allmend_format::ledger::Entry;
-use allmend_format::{Feature, FileId, NodeId};
+use allmend_format::{Feature, FileId, NodeId, Traits};
+use allmend_locks::{Guard, REJOINING_TIME};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Allocator;
-use crate::Lock;
-
-/// How long a fenced node has to come back for its files.
-const SPARING_TIME: Duration = Duration::from_secs(60);
+use crate::{Lock, Result};
 
 #[derive(Default)]
 pub(crate) struct Spared {
@@ -35,12 +33,19 @@ pub(crate) struct Spared {
     /// `None` once a shortage has asked for it.
     closed_at: RefCell<FxHashMap<FileId, Option<Instant>>>,
     were_open: RefCell<FxHashSet<FileId>>,
+    /// Those that a shortage has asked for, unless a dead node turns out to have had them.
+    wanted: RefCell<FxHashSet<FileId>>,
+    /// Those that one had. To the keepers a cached lock is as good as a pin, so they may be many.
+    were_pinned: RefCell<FxHashSet<FileId>>,
 }
 
 /// Which spared files a shortage asks for.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Sacrifice {
-    NeverSeenOpen,
+    /// Those that no dead node had.
+    Unpinned,
+    /// Of those that one had, all but so many: those that were found closed first.
+    PinnedBeyond(usize),
     All,
 }
 
@@ -53,7 +58,14 @@ impl Spared {
 
     pub(super) fn forget(&self, file: FileId) {
         self.closed_at.borrow_mut().remove(&file);
-        self.were_open.borrow_mut().remove(&file);
+        [&self.were_open, &self.wanted, &self.were_pinned]
+            .iter()
+            .for_each(|all| _ = all.borrow_mut().remove(&file));
+    }
+
+    /// Whether there is any sign that a dead node had `file` open.
+    pub(super) fn may_be_missed(&self, file: FileId) -> bool {
+        self.were_open.borrow().contains(&file) || self.were_pinned.borrow().contains(&file)
     }
 
     /// Whether `file` is being spared, and [`Self::yield_to_quota`] would end that.
@@ -81,19 +93,41 @@ impl Spared {
         }
     }
 
-    fn note_death(&self, node: NodeId) {
+    pub(crate) fn note_death(&self, node: NodeId) {
         self.deaths.borrow_mut().push((node, now()));
     }
 
     fn is_on(&self) -> bool {
-        self.deaths.borrow_mut().retain(|(_, seen)| seen.elapsed() < SPARING_TIME);
+        self.deaths.borrow_mut().retain(|(_, seen)| seen.elapsed() < REJOINING_TIME);
         self.is_in_transit.get() || !self.deaths.borrow().is_empty()
     }
 }
 
 impl Allocator {
-    /// Whether `file`, which is locked and has just been found closed everywhere, must stay for now.
-    pub(crate) fn is_spared(&self, file: FileId) -> bool {
+    /// Whether `file`, which is locked by `guard` and has just been found closed everywhere, must stay for now.
+    pub(crate) async fn is_spared(&self, file: FileId, guard: &Guard) -> Result<bool> {
+        let spared = &self.orphans.spared;
+        if !self.may_be_reopened(file) {
+            return Ok(false);
+        } else if !spared.wanted.borrow_mut().remove(&file) {
+            return Ok(true);
+        }
+        // Whoever has made a file holds its lock without a row.
+        let was_pinned = spared
+            .deaths
+            .borrow()
+            .iter()
+            .any(|(node, _)| file.creator() == Some(*node) && *node != self.cluster.me())
+            || self.cluster.has_feature(Feature::StatedLeases)
+                && !Box::pin(self.locks.lingering_pinners(guard)).await?.is_empty();
+        match was_pinned {
+            true => _ = spared.were_pinned.borrow_mut().insert(file),
+            false => _ = spared.closed_at.borrow_mut().insert(file, None),
+        }
+        Ok(was_pinned)
+    }
+
+    fn may_be_reopened(&self, file: FileId) -> bool {
         // The answer that it is closed has brought along the view in which its last pin ended.
         self.notice_deaths();
         let spared = &self.orphans.spared;
@@ -115,13 +149,22 @@ impl Allocator {
             return false;
         }
         reached("a shortage took files that were spared for a successor");
-        for entry in self.ledger.borrow().entries() {
-            if let Entry::Orphan(file) = entry
-                && (which == Sacrifice::All || !spared.were_open.borrow().contains(&file))
-            {
-                spared.closed_at.borrow_mut().insert(file, None);
+        let orphan = |entry| if let Entry::Orphan(file) = entry { Some(file) } else { None };
+        let mut files = Vec::from_iter(self.ledger.borrow().entries().filter_map(orphan));
+        match which {
+            Sacrifice::Unpinned => {
+                spared.wanted.borrow_mut().extend(files.drain(..).filter(|it| !spared.may_be_missed(*it)));
             }
+            Sacrifice::PinnedBeyond(kept) => {
+                let (mut pinned, open) = (spared.were_pinned.borrow_mut(), spared.were_open.borrow());
+                files.retain(|file| pinned.contains(file) && !open.contains(file));
+                files.sort_by_cached_key(|file| spared.closed_at.borrow().get(file).copied());
+                files.drain(..kept.min(files.len()));
+                files.iter().for_each(|file| _ = pinned.remove(file));
+            }
+            Sacrifice::All => {}
         }
+        spared.closed_at.borrow_mut().extend(files.into_iter().map(|file| (file, None)));
         true
     }
 
@@ -142,9 +185,9 @@ impl Allocator {
         if before.number == view.number {
             return;
         }
-        let all_rejoin = spared.rejoins.get() && !self.cluster.has_feature(Feature::Racks);
         for &Member { node, standing, traits } in before.changed_in(&view) {
-            let may_rejoin = all_rejoin || traits.rejoins();
+            // One that has joined before the volume had racks has stated nothing.
+            let may_rejoin = traits.rejoins() || traits == Traits::default() && spared.rejoins.get();
             if !may_rejoin || standing == Standing::Expired {
                 continue;
             }

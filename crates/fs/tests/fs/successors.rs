@@ -5,8 +5,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::sim::Fault;
-use allmend_env::{known_bug, random, sleep, timeout};
-use allmend_format::Protocols;
+use allmend_env::{random, sleep, timeout};
+use allmend_format::{Feature, Features, Protocols};
 use allmend_fs::{Bequest, Claim, Config, Error, FileId, Handle, Locker, Mode, TRUST_TIME};
 use futures::future::join_all;
 
@@ -156,16 +156,32 @@ fn they_outlive_a_takeover_of_that_node_during_which_it_sweeps() {
 
 #[test]
 fn they_outlive_a_restart_of_the_node_that_spares_them() {
-    known_bug("a-new-process-forgot-whom-it-spared-for", "Stale", || {
+    for config in [rejoining(false), Config::default()] {
         on_volume(256 * MIB, async |rig| {
             let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;
             rig.unmount(&other).await;
-            let again = rig.mount_with(rejoining(false)).await;
+            let again = rig.mount_with(config).await;
             sleep(20 * SECOND).await;
             for file in files {
                 open(&again, file).await.unwrap();
             }
         });
+    }
+}
+
+#[test]
+fn they_are_kept_for_a_node_that_has_joined_before_the_volume_got_its_features() {
+    on_volume(256 * MIB, async |rig| {
+        crate::upgrades::set_features(rig, Features::default());
+        let (victim, other) =
+            (rig.mount_with(rejoining(false)).await, rig.mount_with(rejoining(false)).await);
+        other.run(async |fs| fs.enable_features(Feature::ALL).await.unwrap()).await;
+        let file = make(&other, "asset", 9000).await;
+        std::mem::forget(open(&victim, file).await);
+        unlink(&other, "asset").await;
+        rig.kill(&victim);
+        sleep(20 * SECOND).await;
+        open(&other, file).await.unwrap();
     });
 }
 
@@ -200,6 +216,70 @@ fn a_flood_of_deletions_does_not_cost_the_files_that_were_open() {
         timeout(30 * SECOND, delete).await.unwrap();
         for file in files {
             open(&other, file).await.unwrap();
+        }
+    });
+}
+
+#[test]
+fn nor_those_that_lose_their_names_after_the_fence() {
+    for seed in 0..6 {
+        on_seeded_volume(seed, 512 * MIB, async |rig| {
+            let (victim, other, maker) =
+                (rig.mount_with(rejoining(false)).await, rig.mount().await, rig.mount().await);
+            let files = [make(&victim, "scratch", 9000).await, make(&other, "asset", 9000).await];
+            let names = |part| (0..1000).map(move |number| format!("old{part}.{number}"));
+            let fill = [&maker, &victim][seed as usize % 2].run(async move |fs| {
+                for name in (0..4).flat_map(names) {
+                    create(fs, fs.root(), &name).await.unwrap();
+                }
+            });
+            fill.await;
+            unlink(&other, "old0.0").await;
+            std::mem::forget(join_all(files.map(|file| open(&victim, file))).await);
+            sleep(2 * SECOND).await;
+            rig.kill(&victim);
+            sleep(10 * SECOND).await;
+            unlink(&other, "scratch").await;
+            unlink(&other, "asset").await;
+            sleep(2 * SECOND).await;
+            let delete = other.run(async move |fs| {
+                let delete = async |part| {
+                    for name in names(part).skip(1) {
+                        fs.unlink(fs.root(), name.as_bytes()).await.unwrap();
+                    }
+                };
+                join_all((0..4).map(delete)).await;
+                assert!(fs.statfs().await.unwrap().files < 3500, "the ledger was never full");
+            });
+            timeout(30 * SECOND, delete).await.unwrap();
+            for file in files {
+                open(&other, file).await.unwrap();
+            }
+        });
+    }
+}
+
+#[test]
+fn a_node_keeps_its_locks_if_an_idle_one_is_upgraded_just_before_it() {
+    on_volume(256 * MIB, async |rig| {
+        let (busy, idle) = (rig.mount_with(rejoining(false)).await, rig.mount_with(rejoining(false)).await);
+        let file = make(&busy, "queue", 0).await;
+        let handle = lock(&busy, file).await;
+        let nothing = idle.run(async |fs| fs.bequeath([]).await.unwrap()).await;
+        rig.unmount(&idle).await;
+        let first = async {
+            sleep(SECOND).await;
+            succeed(rig, nothing, file).await
+        };
+        let second = async {
+            sleep(SECOND / 2).await;
+            let bequest = bequeath_and_leave(rig, &busy, handle).await;
+            sleep(SECOND).await;
+            succeed(rig, bequest, file).await
+        };
+        for (heir, handle, is_kept) in <[_; 2]>::from(futures::future::join(first, second).await) {
+            assert!(is_kept);
+            heir.run(async |_| drop(handle)).await;
         }
     });
 }

@@ -125,7 +125,7 @@ impl Keeper {
     }
 
     pub(crate) fn view_changed(&mut self, post: &mut Post, before: &Placement) {
-        let mut remembered = before.members().chain(before.lingering.iter().copied());
+        let mut remembered = before.members().chain(before.remembered_dead());
         let someone_went = remembered.any(|node| !post.placement.is_remembered(node));
         for partition in post.placement.partitions() {
             self.review(post, partition);
