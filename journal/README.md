@@ -346,8 +346,10 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A refused `fallocate` of a small file did not count as finding the disk full](bugs/a-refused-fallocate-did-not-count-as-a-full-disk.md)
 - [A rename that was refused twice left its thread a directory without a path](bugs/a-refused-rename-left-its-thread-a-private-inode.md)
 - [A refused reset kept a node off a controller that had come back](bugs/a-refused-reset-kept-a-node-off-a-controller.md)
+- [A refused store moved an immutable file's times](bugs/a-refused-store-moved-the-times.md)
 - [A write that a full thin disk refused had overwritten old bytes](bugs/a-refused-write-had-overwritten-bytes.md)
 - [A remount found its port taken](bugs/a-remount-found-its-port-taken.md)
+- [A remount lifted what it did not name](bugs/a-remount-lifted-what-it-did-not-name.md)
 - [An open FIFO or directory that another node has removed shows old attributes](bugs/a-removed-fifo-shows-old-attributes.md)
 - [An open directory that had been removed said `ESTALE`](bugs/a-removed-open-directory-said-estale.md)
 - [Renaming a directory to its own name said `ESTALE`](bugs/a-rename-to-its-own-name-said-estale.md)
@@ -359,6 +361,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A repair went by the superblock of a former volume](bugs/a-repair-went-by-a-former-volumes-superblock.md)
 - [After a restart on a full thin disk, every change hung for good](bugs/a-restart-on-a-full-thin-disk-hung.md)
 - [A truncate by io_uring beside an `mmap` hung the file on every node](bugs/a-rings-truncate-waited-for-a-mapping.md)
+- [A seal inside a volume bound every node](bugs/a-seal-bound-every-node.md)
+- [A second mount on one directory succeeded](bugs/a-second-mount-said-yes.md)
 - [A seed of the simulator did not repeat](bugs/a-seed-did-not-repeat.md)
 - [After a short cut from the disk, one file stopped for 30 s on all nodes](bugs/a-short-cut-from-the-disk-stops-a-file-for-30-s.md)
 - [A short pool forced a checkpoint, though the volume had room](bugs/a-short-pool-forced-a-checkpoint.md)
@@ -381,6 +385,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A test waited for a node whose mount another namespace held](bugs/a-test-waited-for-a-mount-that-a-stranger-held.md)
 - [A truncate left a capability that another node had set](bugs/a-truncate-left-a-capability.md)
 - [A watch went deaf once the kernel had forgotten the directory above it](bugs/a-watch-went-deaf-when-its-parent-was-forgotten.md)
+- [A node without root's capabilities took over a mount for all users](bugs/a-weak-successor-served-everyone.md)
 - [The write-back of an earlier store erases a file's capabilities](bugs/a-write-back-erases-later-capabilities.md)
 - [The write-back of an earlier store undid `utimes`](bugs/a-write-back-undid-utimes.md)
 - [A write to a program was not durable for as long as another node was silent](bugs/a-write-to-a-program-waited-for-a-silent-node.md)
@@ -397,6 +402,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An open file was judged by its old mode, in a stall](bugs/an-open-file-was-judged-by-its-old-mode.md)
 - [An outage made a passing read error count as a lasting one](bugs/an-outage-made-a-read-error-last.md)
 - [An overlay refused a user](bugs/an-overlay-refused-a-user.md)
+- [A hard link in an overlay was stale for good](bugs/an-overlays-link-was-stale-for-good.md)
+- [A read into an overlay's mapping was lost](bugs/an-overlays-mapping-was-not-seen.md)
 - [An unfinished hole could keep its blocks for good](bugs/an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bugs/an-unreadable-ring-hid-the-others.md)
 - [In a rolling upgrade, a `chown` or an `open` waited for an older node for ever](bugs/an-upgraded-node-asked-an-older-one-for-ever.md)
@@ -444,6 +451,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Many links, or names chosen to collide, stalled a node until it was fenced](bugs/many-links-stall-a-node.md)
 - [Without a superblock, `mkfs --force` missed a mounted node, and took a stranger for one](bugs/mkfs-misjudged-a-volume-without-a-superblock.md)
 - [`mkfs` accepted a disk that cannot preempt](bugs/mkfs-takes-disk-that-cannot-preempt.md)
+- [A 32-bit program's listings took gigabytes](bugs/narrow-listings-took-gigabytes.md)
 - [A new guardian fenced a node that would have answered](bugs/new-guardian-fences-without-asking.md)
 - [A node that was short of a path wrote under a repair, and onto a new volume](bugs/node-registers-again-under-a-repair.md)
 - [A node that lost both controllers held its locks for 90 s](bugs/node-without-a-disk-holds-locks-for-90-s.md)
@@ -508,6 +516,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A short torture failed by chance, with nothing broken](bugs/torture-ended-before-its-checks-had-run.md)
 - [Torture took the walk of a deep path as one step](bugs/torture-took-a-walk-as-one-step.md)
 - [A URL with portals of two LUNs reached either, at random](bugs/two-luns-in-one-url.md)
+- [`umount` returned before the last changes were durable](bugs/umount-returned-before-durability.md)
 - [A journal that could not be replayed held calls for ever](bugs/unreadable-journal-holds-calls-for-ever.md)
 - [One unreadable coordinating sector stopped every mount, recovery or repair](bugs/unreadable-sector-stops-mounts-and-repair.md)
 - [No node could mount while the disk could not read sector 0](bugs/unreadable-superblock-stops-mounts.md)

@@ -22,6 +22,7 @@ install -d %{buildroot}/usr/sbin %{buildroot}/etc/allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuse.allmend
 ln -s ../bin/allmend %{buildroot}/usr/sbin/mount.fuseblk.allmend
+install -m755 -t %{buildroot}/usr/sbin packaging/umount.fuse.allmend
 install -Dm644 -t %{buildroot}/usr/lib/systemd/system packaging/allmend@.service packaging/allmend-scrub@.*
 install -Dm644 packaging/sysctl.conf %{buildroot}/usr/lib/sysctl.d/60-allmend.conf
 install -Dm644 packaging/modules.conf %{buildroot}/usr/lib/modules-load.d/allmend.conf
@@ -56,6 +57,7 @@ fi
 /usr/sbin/mount.allmend
 /usr/sbin/mount.fuse.allmend
 /usr/sbin/mount.fuseblk.allmend
+/usr/sbin/umount.fuse.allmend
 /usr/lib/systemd/system/allmend@.service
 /usr/lib/systemd/system/allmend-scrub@.*
 /usr/lib/sysctl.d/60-allmend.conf

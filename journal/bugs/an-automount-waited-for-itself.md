@@ -9,3 +9,5 @@
 **Fix.** The node, or its supervisor and then the node, leaves the group once the mount is ready.
 
 **Test.** `tests/commands/ways_to_mount.rs`: `a_node_of_fstab_stays_in_the_group_of_mount_until_it_is_ready_and_no_longer`.
+
+The first fix asked for the supervisor's group, and panicked where its leader was outside the PID namespace. The node now just tries to join until it can.

@@ -64,3 +64,26 @@ fn a_node_that_is_killed_with_its_watchdog_as_it_drops_its_spare_mount_really_ex
         node.unmount();
     });
 }
+
+/// The node is killed as `umount` returns, as by a loss of power.
+#[test]
+fn umount_returns_only_when_the_last_changes_are_durable() {
+    for options in [&[][..], &["--oldest-kernel"]] {
+        let farm = Farm::new(0);
+        let node = farm.spawn(0, |command| _ = command.args(options));
+        node.wait_until_mounted();
+        fs::write(farm.dir().join("helper"), include_str!("../../packaging/umount.fuse.allmend")).unwrap();
+        node.set_failpoints(crate::rejoining::rig::NO_COMMITS);
+        fs::create_dir(node.path("shot")).unwrap();
+        let mut command = Command::new("bash");
+        command.current_dir(farm.dir()).arg("-ec").arg(format!(
+            "if findmnt -t fuse.allmend $PWD/mnt/0; then sh helper $PWD/mnt/0; else umount mnt/0; fi; kill -9 {} || true",
+            node.pid()
+        ));
+        let umount = farm.start(command);
+        assert_eq!(umount.wait_for_exit(Duration::from_secs(1)), None, "{options:?}: {}", umount.log());
+        node.clear_failpoints();
+        assert!(umount.wait().success(), "{}", umount.log());
+        assert!(farm.mount(1).path("shot").is_dir());
+    }
+}

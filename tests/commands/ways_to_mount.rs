@@ -116,3 +116,67 @@ fn an_upgrade_of_the_package_keeps_each_configuration_without_a_secret_mounting(
     );
     settled.iter().for_each(|(name, text)| assert_eq!(fs::read_to_string(file(*name)).unwrap(), *text));
 }
+
+#[test]
+fn a_remount_lifts_only_what_it_names_and_speaks_of_nothing_else() {
+    let script = r#"remount() { mount --fstab fstab -o remount,$1 $PWD/mnt/0 2>said; [ ! -s said ]; }
+        remount noexec,nosuid; remount nodev"#;
+    assert_eq!(flags_after("read-only,allow-suid,name=render1", script), "ro,nosuid,nodev,noexec,noatime");
+    let script = format!("{script}; remount ro; remount exec,suid; remount rw");
+    assert_eq!(flags_after("allow-suid,name=render1", &script), "rw,nodev,noatime");
+}
+
+#[test]
+fn a_second_mount_is_refused_however_it_spells_the_url() {
+    let again = r#"read url _ <fstab
+        refused "running mount" mount -t allmend -o ro,log=$PWD/log/second $url/ $PWD/mnt/0"#;
+    assert_eq!(flags_after("defaults", again), "rw,nosuid,nodev,noatime");
+}
+
+#[test]
+fn of_two_mounts_that_start_together_on_one_directory_one_is_refused() {
+    let (farm, dir) = volume();
+    farm.disk().pause();
+    let both = ["a", "b"]
+        .map(|name| farm.start(allmend(["mount", &farm.url(), dir.to_str().unwrap(), "--name", name])));
+    farm.disk().resume();
+    let has_mounted = |node: &&crate::common::Process| node.log().contains(" mounted iscsi");
+    crate::common::wait_until("both to decide", || {
+        both.iter().all(|it| has_mounted(&it) || it.exit_status().is_some())
+    });
+    assert_eq!(both.iter().filter(has_mounted).count(), 1);
+    assert!(both.iter().find(has_mounted).unwrap().terminate().success());
+}
+
+#[test]
+fn a_failed_mount_inside_a_volume_seals_nothing_for_other_nodes() {
+    let farm = Farm::new(2);
+    let url = farm.url();
+    farm.shell(&format!(
+        "mkdir 0/inner; ! {PROGRAM} mount {url} 0/inner --seal --subdir none; touch 1/inner/frame"
+    ));
+    farm.finish();
+}
+
+#[test]
+fn a_node_that_cannot_see_all_callers_takes_over_no_mount_for_all_users() {
+    let rig = crate::rejoining::rig::Rig::new(&[]);
+    let mut weak = Command::new("setpriv");
+    weak.args(["--bounding-set=-sys_ptrace", PROGRAM, "mount", "--rejoin", &rig.url()])
+        .arg(rig.node(0).root());
+    rig.run_command(weak).expect_refusal("CAP_SYS_PTRACE");
+    rig.shell("touch 0/frame");
+    rig.finish();
+}
+
+#[test]
+fn a_purge_takes_the_types_out_of_prunefs() {
+    let (farm, _) = volume();
+    fs::write(farm.dir().join("add"), include_str!("../../packaging/prune-updatedb")).unwrap();
+    fs::write(farm.dir().join("postrm"), include_str!("../../packaging/debian/postrm")).unwrap();
+    let left = farm.shell(
+        r#"cd ..; mkdir etc; echo 'PRUNEFS="nfs"' >etc/updatedb.conf; sh add etc/updatedb.conf
+        DPKG_ROOT=$PWD sh postrm purge; cat etc/updatedb.conf"#,
+    );
+    assert_eq!(left, "PRUNEFS=\"nfs\"\n");
+}

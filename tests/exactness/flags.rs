@@ -98,3 +98,15 @@ fn an_owner_may_set_only_the_flags_that_protect_nothing_and_unknown_ones_are_ref
     ));
     farm.finish();
 }
+
+#[test]
+fn a_store_that_a_flag_forbids_leaves_the_times_alone() {
+    let farm = Farm::new(2);
+    farm.shell("head -c 9000 /dev/zero >0/master; touch -d @1000 0/master");
+    let file = std::fs::File::options().read(true).write(true).open(farm.path(0, "master")).unwrap();
+    farm.shell("chattr +i 1/master");
+    let mapping = crate::common::Mapping::new(&file, 4096, true);
+    mapping.set(0, 1);
+    assert!(mapping.try_sync().is_err());
+    assert_eq!(farm.shell("stat -c %Y {0,1}/master; cmp -n 9000 1/master /dev/zero"), "1000\n1000\n");
+}

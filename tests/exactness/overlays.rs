@@ -86,3 +86,57 @@ fn a_user_without_capabilities_saves_in_an_overlay_and_gains_no_right() {
     );
     farm.finish();
 }
+
+#[test]
+fn a_read_into_a_mapping_in_an_overlay_is_kept() {
+    let farm = Farm::new(2);
+    farm.shell(
+        r#"mkdir ../{lower,merged} 0/{upper,work}; touch ../lower/{in,out}
+        mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=off
+        python3 - <<'END'
+import mmap, os, threading
+SIZE, HEAD = 256 << 10, 64
+source, out = (os.open(f"../merged/{name}", os.O_RDWR) for name in ["in", "out"])
+os.write(source, b"A" * SIZE + b"B" * SIZE), os.write(out, bytes(HEAD + SIZE))
+mapping = mmap.mmap(out, 0)
+def drop_pages():
+    for _ in range(300):
+        os.pwrite(out, b"counter", 0), os.close(os.open("1/upper/out", os.O_RDONLY))
+(thread := threading.Thread(target=drop_pages, daemon=True)).start()
+while thread.is_alive():
+    for offset, byte in [(0, b"A"), (SIZE, b"B")]:
+        assert os.preadv(source, [memoryview(mapping)[HEAD:]], offset) == SIZE
+        mapping.flush()
+        assert os.pread(out, SIZE, HEAD) == byte * SIZE
+END
+        umount ../merged"#,
+    );
+    farm.finish();
+}
+
+#[test]
+fn no_link_in_an_overlay_that_copies_only_metadata_leaves_a_stale_name() {
+    let farm = Farm::new(1);
+    let said = farm.shell(
+        "mkdir ../{lower,merged} 0/{upper,work}; echo pixels >../lower/plate
+        mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=off,metacopy=on
+        (cd ../merged; ln plate early || cp plate early; cat plate early; echo more >>plate; ln plate late; cat late; rm *)
+        umount ../merged",
+    );
+    assert!(said.ends_with("pixels\npixels\npixels\nmore\n"), "{said}");
+    farm.finish();
+}
+
+#[test]
+fn a_user_goes_on_saving_in_an_overlay_after_an_upgrade() {
+    let rig = crate::rejoining::rig::Rig::new(&[]);
+    rig.shell(
+        "mkdir -p ../{lower/home,merged} 0/{upper,work}; touch ../lower/home/scene; chown -R 1000 ../lower/home
+        mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=off; rm ../merged/home/scene",
+    );
+    rig.upgrade();
+    rig.shell(
+        "setpriv --reuid 1000 --regid 1000 --clear-groups touch ../merged/home/scene; umount ../merged",
+    );
+    rig.finish();
+}

@@ -40,7 +40,10 @@ impl Handle {
     }
 
     fn open_as(self, mount: &Path, flags: i32) -> Result<File, Errno> {
-        let mount = File::open(mount).unwrap();
+        self.open_beside(&File::open(mount).unwrap(), flags)
+    }
+
+    fn open_beside(self, mount: &File, flags: i32) -> Result<File, Errno> {
         // SAFETY: the kernel only reads the handle.
         match unsafe {
             libc::syscall(libc::SYS_open_by_handle_at, mount.as_raw_fd(), &self.0, flags | libc::O_CLOEXEC)
@@ -267,4 +270,20 @@ fn a_handle_that_passes_for_an_alias_of_a_live_directory_is_stale_and_leaves_tha
     assert_eq!([open(near, 2), open(good, 2)], [Err(Errno::STALE), Ok(())]);
     drop(held);
     farm.finish();
+}
+
+#[test]
+fn a_node_that_is_leaving_calls_no_live_files_handle_stale() {
+    let farm = Farm::new(2);
+    farm.shell("echo pixels >1/frame; head -c 4096 /dev/zero >0/mapped");
+    let (handle, node) = (Handle::of(farm.path(1, "frame")), farm.node(0));
+    let file = File::options().read(true).write(true).open(node.path("mapped")).unwrap();
+    let mapping = crate::common::Mapping::new(&file, 4096, true);
+    node.set_failpoints("fuse.write_mapped.before_write hold");
+    mapping.set(0, 1);
+    node.signal(crate::common::Signal::TERM);
+    wait_until("calls to be refused", || rustix::fs::statfs(node.root()).is_err());
+    let answer = handle.open_beside(&file, libc::O_RDONLY).err();
+    node.clear_failpoints();
+    assert_eq!(answer, Some(Errno::NOMEM));
 }

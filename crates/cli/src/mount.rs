@@ -200,6 +200,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
     reserve_descriptors(2 * u64::from(allmend_format::SLOTS_MAX));
     raise_priority();
     if args.rejoin && !Link::is_expected() {
+        if let Some(notice) = allmend_mount::single_user_notice().filter(|_| !args.reload) {
+            ensure!(
+                !crate::mounts::serves_everyone(&args.dir),
+                "cannot take over a mount for all users: {notice}"
+            );
+        }
         return args.supervise();
     }
     if args.count_waits {

@@ -14,7 +14,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use clap::{CommandFactory, Parser};
-use rustix::process::{getpgid, getppid, setpgid};
+use rustix::mount::MountFlags;
+use rustix::process::{getppid, setpgid};
 
 use crate::{Cli, mounts, remount};
 
@@ -142,7 +143,7 @@ impl Args {
             println!("{NAME}: {command:?}");
         }
         // `mount --all` goes by the spelling to tell what is mounted already.
-        if self.fake || mounts::has_in_another_spelling(&self.url, &dir) {
+        if self.fake || is_mounting_all() && mounts::has_in_another_spelling(&self.url, &dir) {
             return Ok(());
         }
         let log = log.unwrap_or_else(|| {
@@ -153,17 +154,20 @@ impl Args {
     }
 
     fn remount(&self) -> Result<()> {
-        let (mut flags, mut for_node) = (remount::flags_at(&self.dir)?, Vec::new());
+        let (before, named) = (remount::flags_at(&self.dir)?, options_named());
+        let is_named = |option: &str| named.is_empty() || named.iter().any(|it| it == option);
+        let (mut flags, mut for_node) = (before - MountFlags::NOEXEC, Vec::new());
         for option in &self.options {
-            if !remount::apply(option, &mut flags) {
-                for_node.extend(self.translate(option)?.map(|_| option.as_str()));
+            if !remount::apply(option, &mut flags) && self.translate(option)?.is_some() && is_named(option) {
+                for_node.push(option.as_str());
             }
         }
         self.denials().for_each(|denial| _ = remount::apply(denial, &mut flags));
+        flags |= before - remount::lifted_by(is_named);
         if !self.fake {
             remount::remount(&self.dir, flags)?;
         }
-        // Options for the node cannot be an error here, since `mount` adds those in /etc/fstab by itself.
+        // Options for the node cannot be an error here, since systemd names all those in /etc/fstab.
         if !for_node.is_empty() {
             eprintln!("{NAME}: a remount does not change {}; for that, unmount first", for_node.join(", "));
         }
@@ -173,7 +177,10 @@ impl Args {
     /// The options that win over those that allow the same, whatever their order: `mount` does not keep that, and adds
     /// these for `user`.
     fn denials(&self) -> impl Iterator<Item = &str> {
-        self.options.iter().map(String::as_str).filter(|option| matches!(*option, "nosuid" | "nodev"))
+        self.options
+            .iter()
+            .map(String::as_str)
+            .filter(|option| matches!(*option, "nosuid" | "nodev" | "read-only"))
     }
 
     /// The flags for `allmend mount`, and where its log should go.
@@ -203,6 +210,46 @@ impl Args {
             _ => bail!("`{option}` is not an option; see `man {NAME}` and `allmend mount --help`"),
         })
     }
+}
+
+/// The arguments of the `mount` that has run this program. Its own options do not tell those from the ones in /etc/fstab.
+fn arguments_of_mount() -> Vec<String> {
+    let line =
+        getppid().and_then(|parent| fs::read(format!("/proc/{parent}/cmdline")).ok()).unwrap_or_default();
+    let line = String::from_utf8_lossy(&line);
+    let mut words = line.split('\0');
+    let is_mount = words.next().is_some_and(|program| Path::new(program).ends_with("mount"));
+    words.filter(|_| is_mount).map(String::from).collect()
+}
+
+/// Whether `argument` gives the flag with this `letter`, alone or among others.
+fn has_letter(argument: &str, letter: char) -> bool {
+    let letters = argument.strip_prefix('-').and_then(|it| it.split(['-', 'o', 't', 'T', 'O']).next());
+    letters.is_some_and(|letters| letters.contains(letter))
+}
+
+fn is_mounting_all() -> bool {
+    arguments_of_mount().iter().any(|it| it == "--all" || has_letter(it, 'a'))
+}
+
+/// The options that were given to `mount` beside `remount`. If there are none, all those in /etc/fstab are meant.
+fn options_named() -> Vec<String> {
+    let (mut arguments, mut lists) = (arguments_of_mount().into_iter(), Vec::new());
+    while let Some(argument) = arguments.next() {
+        if matches!(&*argument, "--rw" | "--read-write") || has_letter(&argument, 'w') {
+            lists.push("rw".into());
+        } else if argument == "--read-only" || has_letter(&argument, 'r') {
+            lists.push("ro".into());
+        }
+        let short =
+            argument.strip_prefix('-').filter(|it| !it.starts_with('-')).and_then(|it| it.split_once('o'));
+        match argument.strip_prefix("--options").or(short.map(|(_, rest)| rest)) {
+            Some("") => lists.extend(arguments.next()),
+            Some(list) => lists.push(list.trim_start_matches('=').into()),
+            None => {}
+        }
+    }
+    lists.join(",").split(',').filter(|it| !matches!(*it, "" | "remount")).map(String::from).collect()
 }
 
 fn is_named(flag: &clap::Arg, name: &str) -> bool {
@@ -284,9 +331,9 @@ pub fn leave_callers_group() {
     }
     let supervisor = getppid();
     allmend_env::spawn(async move {
-        while getpgid(supervisor).is_ok_and(|group| Some(group) != supervisor) {
+        // That group is there only once the supervisor has heard that the mount is ready.
+        while setpgid(None, supervisor).is_err() && getppid() == supervisor {
             allmend_env::sleep(Duration::from_millis(1)).await;
         }
-        _ = setpgid(None, supervisor);
     });
 }

@@ -3,7 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use allmend_iscsi::Url;
-use allmend_mount::MountTable;
+use allmend_mount::{Mount, MountTable};
 use rustix::process::Pid;
 
 /// The directory and the disk of each mount, the latest first.
@@ -26,6 +26,15 @@ pub fn has_in_another_spelling(url: &str, dir: &Path) -> bool {
     let top = table.iter().rfind(|mount| mount.dir() == dir).filter(|it| it.is_ours() && it.source() != url);
     let mounted = top.and_then(|mount| mount.url().parse::<Url>().ok());
     mounted.is_some() && mounted == url.parse().ok() && !allmend_mount::is_dead(dir)
+}
+
+/// Whether a running mount on `dir` lets every user in.
+pub fn serves_everyone(dir: &Path) -> bool {
+    let table = MountTable::read().unwrap_or_default();
+    let is_open = |mount: &Mount| {
+        mount.is_ours() && mount.admits_others() && dir.canonicalize().is_ok_and(|it| it == mount.dir())
+    };
+    table.containing(dir).is_ok_and(|it| it.is_some_and(is_open)) && !allmend_mount::is_dead(dir)
 }
 
 /// Reads a disk's URL, or finds the disk that is mounted on a directory.

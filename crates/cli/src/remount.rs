@@ -11,7 +11,8 @@ use rustix::io::Errno;
 use rustix::mount::MountFlags;
 
 /// Which flag each option sets or clears. `mount` takes `suid`, `dev` and `exec` for granted, and drops them.
-const SWITCHES: [(&str, MountFlags, bool); 7] = [
+const SWITCHES: [(&str, MountFlags, bool); 9] = [
+    ("read-only", MountFlags::RDONLY, true),
     ("ro", MountFlags::RDONLY, true),
     ("rw", MountFlags::RDONLY, false),
     ("nosuid", MountFlags::NOSUID, true),
@@ -19,6 +20,7 @@ const SWITCHES: [(&str, MountFlags, bool); 7] = [
     ("nodev", MountFlags::NODEV, true),
     ("allow-dev", MountFlags::NODEV, false),
     ("noexec", MountFlags::NOEXEC, true),
+    ("exec", MountFlags::NOEXEC, false),
 ];
 
 /// What `mount` passes back from the kernel's table, and cannot change.
@@ -36,7 +38,13 @@ pub fn flags_at(dir: &Path) -> Result<MountFlags> {
         .with_context(none)?;
     let mut flags = MountFlags::NOATIME;
     mount.flags().for_each(|option| _ = apply(option, &mut flags));
-    Ok(flags - MountFlags::NOEXEC)
+    Ok(flags)
+}
+
+/// The flags that an option which `is_named` clears.
+pub fn lifted_by(is_named: impl Fn(&str) -> bool) -> MountFlags {
+    let is_meant = |name: &str| is_named(name) || is_named(name.trim_start_matches("allow-"));
+    SWITCHES.into_iter().filter(|(name, _, sets)| !sets && is_meant(name)).map(|(_, flag, _)| flag).collect()
 }
 
 /// Changes `flags` as `option` says. Returns false if the option is not the kernel's.

@@ -117,6 +117,9 @@ pub trait Kernel {
         None
     }
 
+    /// Says that the node's own `thread` has asked the file numbered `ino` for [`PROBE_ATTRIBUTE`](crate::PROBE_ATTRIBUTE).
+    fn note_probe(&self, _thread: u32, _ino: u64) {}
+
     /// Whether the request of `thread` comes from an overlay.
     fn is_in_overlay(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })

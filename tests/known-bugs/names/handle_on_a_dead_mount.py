@@ -12,6 +12,8 @@ open(f"{b}/file", "w").close()
 assert libc.name_to_handle_at(-100, f"{b}/file".encode(), handle, ctypes.byref(ctypes.c_int()), 0) == 0
 signal.pidfd_send_signal(node, signal.SIGKILL)
 select.select([node], [], [])
+while libc.open_by_handle_at(top, handle, os.O_RDONLY) < 0 and ctypes.get_errno() == errno.ENOMEM:  # The watchdog still answers.
+    select.select([], [], [], 0.1)
 assert libc.open_by_handle_at(top, handle, os.O_RDONLY) < 0
 print("it says", errno.errorcode[ctypes.get_errno()])
 sys.exit(ctypes.get_errno() == errno.ESTALE)

@@ -23,8 +23,10 @@ impl Fs {
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space).owed();
         edit.fields().losses = locked.fields().losses.get().wrapping_add(1).into();
-        // Some of an overwrite may have landed, so no node may keep its old pages.
-        edit.touch(now());
+        // Some of an overwrite may have landed, so no node may keep its old pages. Not so if the file's flags forbade it.
+        if !matches!(error, Error::NotPermitted) {
+            edit.touch(now());
+        }
         // Only a journal that has failed refuses this, and then the lock waits for the replay.
         if self.commit([edit]).await.is_err() {
             self.met_fence.set(true);

@@ -26,7 +26,7 @@ use super::names::in_directory;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Inode;
 use crate::cache::{Attributes, to_wire};
-use crate::protocol::abi::NodeId;
+use crate::protocol::abi::{NodeId, Opcode};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
 
@@ -58,7 +58,22 @@ impl Exports {
 
 /// Whether a `LOOKUP` is for a file handle. No walk sends these names.
 pub(super) fn is_for_handle(request: &Request) -> bool {
-    matches!(request.rest(), b".\0" | b"..\0")
+    is_dots(request.rest())
+}
+
+fn is_dots(body: &[u8]) -> bool {
+    matches!(body, b".\0" | b"..\0")
+}
+
+/// What to say in place of an error, to a request with this `opcode` and `body`.
+///
+/// Of a handle, the kernel turns every error but `ENOMEM` into `ESTALE` (`do_handle_to_path`), which means that the file is gone.
+pub fn error_filter(opcode: u32, body: &[u8]) -> fn(Errno) -> Errno {
+    if opcode == Opcode::Lookup as u32 && is_dots(body) {
+        |error| if matches!(error, GONE | Errno::STALE) { error } else { Errno::NOMEM }
+    } else {
+        |error| error
+    }
 }
 
 /// Whether any node may have given `file` this `id`. The handle of a removed directory had better not bring up the one that has

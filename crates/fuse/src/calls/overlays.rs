@@ -15,9 +15,10 @@ use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep};
 use rustc_hash::{FxHashMap, FxHashSet};
+use rustix::io::Errno;
 
-use super::Adapter;
 use super::sightings::make_room;
+use super::{Adapter, errno};
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::receipts::Receipt;
 use crate::kernel::Sight;
@@ -93,13 +94,25 @@ impl Adapter {
     /// Whether `request` is about what may be an overlay's work directory, or a file in it.
     pub(super) fn may_be_overlays_own(&self, opcode: Opcode, request: &Request) -> bool {
         let name_of = |id| self.inode(id).ok()?.name();
-        let is_work = |id| name_of(id).is_some_and(|(_, name)| name == "work");
-        self.overlays.is_met.get()
-            && (is_work(request.inode())
-                || name_of(request.inode())
-                    .is_some_and(|(parent, name)| name.starts_with(b"#") && is_work(parent))
-                || matches!(opcode, Opcode::Rename | Opcode::Rename2)
-                    && request.peek().is_ok_and(|id| is_work(NodeId(id))))
+        let is_closed = |id| self.inode(id).is_ok_and(|it| it.attributes.told().mode & 0o777 == 0);
+        let is_work = |id| is_closed(id) && name_of(id).is_some_and(|(_, name)| name == "work");
+        // Not only once one is met: an overlay may be older than this process.
+        is_work(request.inode())
+            || name_of(request.inode())
+                .is_some_and(|(parent, name)| name.starts_with(b"#") && is_work(parent))
+            || matches!(opcode, Opcode::Rename | Opcode::Rename2)
+                && request.peek().is_ok_and(|id| is_work(NodeId(id)))
+    }
+
+    /// Fails if an overlay is linking a file whose bytes are still in its lower layer. It would demand one inode for both
+    /// names (`ovl_verify_inode`), and call one of them stale for good.
+    pub(super) async fn guard_overlays_link(&self, source: &Inode, thread: u32) -> Result<(), Errno> {
+        if !self.overlays.is_met.get() || !self.cache.kernel.is_in_overlay(thread).await {
+            return Ok(());
+        }
+        let names = self.fs.listxattr(source.file.id).await.map_err(errno)?;
+        let is_mark = |name: &[u8]| matches!(name, b"trusted.overlay.metacopy" | b"user.overlay.metacopy");
+        if names.iter().any(|name| is_mark(name)) { Err(Errno::XDEV) } else { Ok(()) }
     }
 
     /// `None` unless `thread` is at work in an overlay.

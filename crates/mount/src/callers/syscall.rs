@@ -16,7 +16,7 @@ use crate::callers::procfs::read;
 use crate::callers::submissions::{self, Operation, Submission, Submissions};
 use allmend_fuse::{Buffer, MappedPart};
 
-use crate::mountpoint::Connection;
+use crate::mountpoint::{Connection, MountTable};
 
 /// A thread that has sent its request may not have gone to sleep yet. One that has had this many ticks of a processor
 /// since, which is a second, is not waiting for the reply.
@@ -188,15 +188,25 @@ pub(crate) fn maps(thread: u32) -> String {
     kept
 }
 
-/// See [`Kernel::buffer_of`](allmend_fuse::Kernel::buffer_of).
+/// See [`Kernel::buffer_of`](allmend_fuse::Kernel::buffer_of). `file_below` finds the file of ours that an overlay's path stands for.
 pub fn buffer_of(
     thread: u32,
     connection: Connection,
     ino: u64,
     bytes: Range<u64>,
     may_repeat: bool,
+    file_below: impl Fn(&str) -> Option<u64>,
 ) -> Buffer {
-    let mappings: Vec<_> = maps(thread).lines().filter_map(|line| shared_mapping(line, connection)).collect();
+    let mounts = std::cell::LazyCell::new(|| MountTable::of(thread).unwrap_or_default());
+    let if_ours = |(device, mapping): (Connection, Mapping)| {
+        if device == connection {
+            return Some(mapping);
+        }
+        mounts.iter().find(|mount| mount.is_overlay() && mount.is_of(device))?;
+        let Range { start, end } = mapping.addresses;
+        Some(Mapping { ino: file_below(&format!("/proc/{thread}/map_files/{start:x}-{end:x}"))?, ..mapping })
+    };
+    let mappings: Vec<_> = maps(thread).lines().filter_map(any_shared_mapping).filter_map(if_ours).collect();
     if mappings.is_empty() {
         return Buffer::Elsewhere;
     }
@@ -230,7 +240,10 @@ pub fn buffer_of(
     // The descriptor's position moves only when the whole call ends.
     let has_offset = !matches!(number, libc::SYS_read | libc::SYS_readv) && offset != u64::MAX;
     let start = if has_offset { Some(offset) } else { field("pos:") };
-    match start.filter(|start| *start <= bytes.start && field("ino:") == Some(ino)) {
+    let is_source = field("ino:") == Some(ino)
+        || field("mnt_id:").and_then(|id| mounts.with_id(id)).is_some_and(|mount| mount.is_overlay())
+            && file_below(&format!("/proc/{thread}/fd/{}", fd as i32)) == Some(ino);
+    match start.filter(|start| *start <= bytes.start && is_source) {
         Some(start) => Buffer::Mapped(parts(&segments, &mappings, bytes.start - start..bytes.end - start)),
         // It has come through a file system that lies on ours.
         None if !parts(&segments, &mappings, 0..u64::MAX).is_empty() => Buffer::MappedSomewhere,
@@ -364,12 +377,16 @@ impl Mapping {
 }
 
 pub(super) fn shared_mapping(line: &str, connection: Connection) -> Option<Mapping> {
+    any_shared_mapping(line).and_then(|(device, mapping)| (device == connection).then_some(mapping))
+}
+
+fn any_shared_mapping(line: &str) -> Option<(Connection, Mapping)> {
     let mut fields = line.split_ascii_whitespace();
     let ((start, end), rights) = (fields.next()?.split_once('-')?, fields.next()?);
     let (offset, (major, minor), ino) = (fields.next()?, fields.next()?.split_once(':')?, fields.next()?);
     let mapping = Mapping { addresses: hex(start)?..hex(end)?, ino: ino.parse().ok()?, offset: hex(offset)? };
     let device = Connection { major: hex(major)? as u32, minor: hex(minor)? as u32 };
-    (rights.contains('w') && rights.ends_with('s') && device == connection).then_some(mapping)
+    (rights.contains('w') && rights.ends_with('s')).then_some((device, mapping))
 }
 
 /// Where the `wanted` bytes of a buffer that is made of `segments` lie in `mappings`.

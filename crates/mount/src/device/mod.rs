@@ -332,6 +332,10 @@ impl Kernel for Device {
         }
     }
 
+    fn note_probe(&self, thread: u32, ino: u64) {
+        self.own_calls.note_probe(thread, ino);
+    }
+
     fn is_in_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
         spawn_blocking(move || checks::is_in_overlay(thread)).map(Result::unwrap_or_default).boxed_local()
     }
@@ -350,7 +354,10 @@ impl Kernel for Device {
         may_repeat: bool,
     ) -> LocalBoxFuture<'static, Buffer> {
         let connection = self.connection;
-        let look = spawn_blocking(move || syscall::buffer_of(thread, connection, ino, bytes, may_repeat));
+        let file_below = self.own_calls.prober();
+        let look = spawn_blocking(move || {
+            syscall::buffer_of(thread, connection, ino, bytes, may_repeat, file_below)
+        });
         look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
     }
 

@@ -15,8 +15,11 @@ pub mod spare;
 mod table;
 
 use std::ffi::OsString;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::os::fd::{AsRawFd, OwnedFd};
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{AtFlags, CWD, Mode, OFlags, StatxFlags};
@@ -81,11 +84,17 @@ impl Mountpoint {
     pub fn attach(path: &Path, options: &Options, kind: Kind) -> io::Result<(Self, OwnedFd)> {
         // While this is open, a dead mount's caches stay, so emptying them cannot keep the directory bare.
         let (_place, path) = resolve(path)?;
+        let _turn = await_turn(&path);
         // A crash in `replace_dead` leaves one on top of another.
         while is_dead(&path) && covers(&path, Mount::is_ours)? {
             unmount(&path)?;
         }
         let replaces = is_dead(&path);
+        if !replaces
+            && MountTable::read()?.containing(&path)?.is_some_and(|it| it.is_ours() && it.dir() == path)
+        {
+            return Err(io::Error::other("another node has just mounted there"));
+        }
         let options =
             &Options { read_only: options.read_only || replaces && was_read_only(&path)?, ..options.clone() };
         let device =
@@ -227,6 +236,14 @@ pub fn seal_for_good(path: &Path) -> io::Result<()> {
     let (_, path) = resolve(path)?;
     let is_covered = MountTable::read()?.containing(&path)?.is_some_and(Mount::is_ours);
     seal::for_good(&path, is_covered)
+}
+
+/// Keeps other nodes from mounting at `path` meanwhile. Any user could hold this lock, so it is not awaited for long.
+fn await_turn(path: &Path) -> Option<UnixDatagram> {
+    let hash = BuildHasherDefault::<DefaultHasher>::new().hash_one(path);
+    let name = SocketAddr::from_abstract_name(format!("allmend-mounting-{hash:x}")).ok()?;
+    let pause = |_: &io::Error| std::thread::sleep(std::time::Duration::from_millis(10));
+    (0..500).find_map(|_| UnixDatagram::bind_addr(&name).inspect_err(pause).ok())
 }
 
 /// The place that `path` leads to, and its true path. `realpath` can fail on a dead mount.

@@ -76,18 +76,24 @@ pub fn for_good(path: &Path, is_covered: bool) -> io::Result<()> {
         true => beneath(path)?,
         false => rustix::fs::open(path, OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty())?,
     };
-    // On a volume the flag would bind every node.
-    if rustix::fs::fstatfs(&dir)?.f_type == libc::FUSE_SUPER_MAGIC {
-        return Err(io::Error::other("it is not a local directory"));
-    }
+    expect_local(dir.as_fd())?;
     if Mark::of(dir.as_fd()).is_some() {
         lift(dir.as_fd());
     }
     Ok(ioctl_setflags(&dir, ioctl_getflags(&dir)? | IFlags::IMMUTABLE)?)
 }
 
+/// On a volume the flag would bind every node.
+fn expect_local(dir: BorrowedFd<'_>) -> io::Result<()> {
+    match rustix::fs::fstatfs(dir)?.f_type == libc::FUSE_SUPER_MAGIC {
+        true => Err(io::Error::other("it is not a local directory")),
+        false => Ok(()),
+    }
+}
+
 /// Makes `dir` immutable, and marks that as ours. `None` if it was so already.
 fn set_flag(dir: BorrowedFd<'_>, owner: u64) -> io::Result<Option<Mark>> {
+    expect_local(dir)?;
     let flags = ioctl_getflags(dir)?;
     if flags.contains(IFlags::IMMUTABLE) {
         return Ok(None);

@@ -77,6 +77,15 @@ impl Mount {
         OUR_TYPES.contains(&self.0.fs_type.as_str())
     }
 
+    pub(crate) fn is_overlay(&self) -> bool {
+        self.0.fs_type == "overlay"
+    }
+
+    /// Whether the kernel lets other users in than the one who has mounted it.
+    pub fn admits_others(&self) -> bool {
+        self.0.super_options.contains_key("allow_other")
+    }
+
     /// The flags that the kernel keeps for it, such as `ro` and `nosuid`.
     pub fn flags(&self) -> impl Iterator<Item = &str> {
         self.0.mount_options.keys().map(String::as_str)

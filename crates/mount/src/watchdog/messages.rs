@@ -97,10 +97,13 @@ impl Messenger<'_> {
         let began = now();
         while let Some(left) = length.checked_sub(began.elapsed()) {
             match rustix::io::read(self.0, &mut buffer[..]) {
-                Ok(_) => match InHeader::read_from_prefix(&buffer[..]) {
+                Ok(length) => match InHeader::read_from_prefix(&buffer[..length]) {
                     // The kernel would answer every later call with an error of its own.
                     Ok((header, _)) if header.opcode == Opcode::Init as u32 => return false,
-                    Ok((header, _)) => _ = self.send(-libc::ENOTCONN, header.unique, &[]),
+                    Ok((header, body)) => {
+                        let error = allmend_fuse::error_filter(header.opcode, body)(Errno::NOTCONN);
+                        self.send(-error.raw_os_error(), header.unique, &[]);
+                    }
                     Err(_) => return false,
                 },
                 Err(Errno::AGAIN | Errno::INTR | Errno::NOENT) => {
