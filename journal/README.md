@@ -445,6 +445,10 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A node that left lost stores to mappings, and exited with 0](bugs/leaving-lost-stores.md)
 - [A node that left uncovered its mount point to running jobs](bugs/leaving-uncovers-the-bare-directory.md)
 - [On LIO, a fenced node's write landed after the fence](bugs/lio-preempts-without-waiting.md)
+- [An I/O error of LIO was retried for ever](bugs/an-io-error-of-lio-was-retried-for-ever.md)
+- [A failed flush was repeated without its write](bugs/a-failed-flush-was-repeated-without-its-write.md)
+- [A timeout, or a guess, passed for proof that a write had ended](bugs/a-timeout-passed-for-proof-that-a-write-had-ended.md)
+- [Failovers cost the reservation](bugs/failovers-cost-the-reservation.md)
 - [A wait for `flock` or `fcntl` starved](bugs/lock-waiter-starves.md)
 - [A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended](bugs/long-append-by-flag-overwrote-itself.md)
 - [After a repair that lost a commit, a file showed another's bytes](bugs/lost-commit-shows-another-files-bytes.md)

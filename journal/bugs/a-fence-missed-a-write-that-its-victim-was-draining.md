@@ -87,3 +87,7 @@ A first version had each mount write "not draining" after its claim. The claim n
 While the control sector cannot be written the drain waits, and a path in standby cannot begin one. To go on without the mark would be to give the fencer a wrong answer.
 
 The two tests that were expected to fail now pass. `a_fence_while_a_controller_is_away_waits_for_no_bystanders_write` has the bystander.
+
+## Since then
+
+The suspects [have gone](a-timeout-passed-for-proof-that-a-write-had-ended.md). A victim that keeps no mark and lacks a path always costs a reset.

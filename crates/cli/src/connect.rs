@@ -50,7 +50,8 @@ pub struct DiskArgs {
     #[arg(long, env = "ALLMEND_NO_DIGESTS")]
     no_digests: bool,
     /// The longest that the disk takes to finish or abort a command, even in a failover. It is needed only if
-    /// the disk refuses a LOGICAL UNIT RESET or is Linux's LIO, and too short is then unsafe. [default: 3m]
+    /// the disk refuses a LOGICAL UNIT RESET or is Linux's LIO. No fence goes by less than the default. Too short is
+    /// unsafe if LIO has several portal groups. [default: 3m]
     #[arg(long, value_name = "TIME", env = "ALLMEND_DISK_COMMAND_TIMEOUT", value_parser = humantime::parse_duration)]
     disk_command_timeout: Option<Duration>,
     /// The most paths to the disk to use at a time. Each takes one of the array's registrations. [default: 2]

@@ -120,15 +120,16 @@ pub trait Fencing {
     /// disturbs all nodes for a moment, so keep it for a fence that has no other proof.
     async fn drain(&self) -> Result<()>;
 
-    /// The same, but if the disk refuses to be reset it returns at once, and proves nothing.
-    async fn drain_unless_refused(&self) -> Result<()>;
-
     /// Takes the write-exclusive, all-registrants reservation. It succeeds if that already stands.
     async fn reserve(&self) -> Result<()>;
 
     /// Sees to it that a disk which restarts gives back the reservation that the sentinel holds. The handle that
     /// registered `sentinel_key` may be unable to write afterwards.
     async fn anchor_reservation(&self, sentinel_key: u64) -> Result<()>;
+
+    /// Registers `sentinel_key` at each controller that serves and lacks it, if there is room. The reservation then outlasts
+    /// any controller's loss of its registrations. Callers that come together may each take one.
+    async fn spread_sentinel(&self, sentinel_key: u64) -> Result<()>;
 
     /// Whether that reservation stands.
     async fn is_reserved(&self) -> Result<bool>;

@@ -95,6 +95,7 @@ pub async fn mkfs_for(
     disk.write(superblock.root().block().offset(), root(&superblock, owner).sealed(superblock.seal_key))
         .await?;
     write_superblock(disk, &superblock).await?;
+    disk.spread_sentinel(sentinel.0).await?;
     disk.anchor_reservation(sentinel.0).await?;
     Ok(superblock)
 }

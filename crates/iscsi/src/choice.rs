@@ -151,9 +151,12 @@ impl Session {
 
     /// Whether the disk may still hold a write that nothing but a new login on the same path can end.
     fn is_tied_to_its_path(&self) -> bool {
-        let bound = self.resets.command_timeout.get();
-        let is_long_lost =
-            |path: &Path| path.state.get() == State::Down && path.changed_at.get().elapsed() >= bound;
+        let is_long_lost = |path: &Path| {
+            let holds_a_write = path.portal.is_holding_login.get() && path.doubts.borrow().oldest.is_some();
+            let bound =
+                if holds_a_write { self.resets.write_lifetime() } else { self.resets.command_timeout.get() };
+            path.state.get() == State::Down && path.changed_at.get().elapsed() >= bound
+        };
         self.choice.rule.get() == Rule::OneGroup
             && !self
                 .paths
@@ -166,7 +169,11 @@ impl Session {
     pub fn failover_delay(&self) -> Duration {
         let is_away = |path: &Rc<Path>| !path.is_up() || path.changed_at.get().elapsed() < RETURN_TIME_MAX;
         let may_be_tied = self.choice.rule.get() == Rule::OneGroup && self.all_paths().iter().any(is_away);
-        if may_be_tied { self.resets.command_timeout.get() } else { Duration::ZERO }
+        match self.all_paths().iter().any(|path| path.portal.is_holding_login.get()) {
+            _ if !may_be_tied => Duration::ZERO,
+            true => self.resets.write_lifetime(),
+            false => self.resets.command_timeout.get(),
+        }
     }
 
     fn change_paths(&self) {

@@ -19,6 +19,7 @@ use crate::disk::{Initiator, Owned, Shared};
 use crate::login::{self, Link, Portal, TargetPort, UNANSWERED};
 use crate::path::{Path, State};
 use crate::probe::{self, Unit};
+use crate::reset::COMMAND_TIMEOUT;
 use crate::session::Session;
 use crate::{Address, Chap, Disk, Error, Result, Url, alua};
 
@@ -46,7 +47,8 @@ pub struct Options {
     /// Whether to have headers and data checked by CRC32C on the wire, if the target can.
     pub digests: bool,
     /// The longest that the disk takes to finish or abort a command, even in a failover. It matters only
-    /// if the disk refuses to be reset: whoever needs a fenced node's writes ended then waits this long.
+    /// if the disk refuses to be reset: whoever needs a fenced node's writes ended then waits this long, and
+    /// never less than the default.
     pub command_timeout: Duration,
     /// The most paths to use at a time. Each takes one of the array's registrations.
     pub paths: u8,
@@ -77,7 +79,7 @@ impl Default for Options {
             on_open_disk: None,
             source: None,
             digests: true,
-            command_timeout: Duration::from_secs(180),
+            command_timeout: COMMAND_TIMEOUT,
             paths: 2,
             portal_patience: STRAGGLER_TIMEOUT,
             login_patience: Duration::ZERO,

@@ -14,10 +14,9 @@
 //! path, identity      logging in again and again, and checking what answers
 //! login, negotiation  one login
 //! reinstate, vendor   ending another node's sessions, and what else proves that its writes have ended
-//! sentinel            getting the reservation back from a disk that has restarted
+//! sentinel            keeping the reservation through restarts of the disk and its controllers
 //! trials              trying all that on a disk, before a volume relies on it
 //! drain_mark          telling fencers that this node waits for a write on a lost path
-//! suspects            guessing the same of a node that does not tell
 //! connection, queue   one TCP stream, and whose turn it is there
 //! bulk                threads for file data: further sessions that only read, and a pump for writes
 //! ```
@@ -45,7 +44,6 @@ mod reservations;
 mod reset;
 mod sentinel;
 mod session;
-mod suspects;
 mod trials;
 mod url;
 mod vendor;

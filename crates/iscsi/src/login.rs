@@ -45,6 +45,9 @@ pub(crate) struct Portal {
     target: OnceCell<String>,
     /// How often anything has come from the target, in a login or after one.
     pub times_heard: Cell<u64>,
+    /// Whether it has taken the latest connection, and left its login unanswered. So does a controller that hangs, or that is
+    /// waiting for a write of the old session.
+    pub is_holding_login: Cell<bool>,
     /// Whether the target has asked for the secret in an earlier session.
     wants_secret: Cell<bool>,
 }
@@ -94,6 +97,7 @@ impl Portal {
             isid,
             target: target.map(OnceCell::from).unwrap_or_default(),
             times_heard: Cell::new(0),
+            is_holding_login: Cell::new(false),
             wants_secret: Cell::new(false),
         }
     }
@@ -169,14 +173,19 @@ impl Portal {
     async fn open_session(&self, target: Option<&str>) -> io::Result<Link> {
         let (mut addresses, mut first_reached) = (self.addresses.borrow().clone(), None);
         for _ in 0..REDIRECTS_MAX {
-            let (stream, reached) = connect(&addresses, self.options.source).await?;
+            let (stream, reached) = connect(&addresses, self.options.source)
+                .await
+                .inspect_err(|_| self.is_holding_login.set(false))?;
             stream.give_up_after(DELIVERY_TIMEOUT)?;
             let address = *first_reached.get_or_insert(reached);
             let port = TargetPort { target: target.unwrap_or_default().to_owned(), ..TargetPort::default() };
             let (inbox, limits) = Default::default();
             let mut link =
                 Link { stream, address, port, inbox, limits, cmd_sn: 1, max_cmd_sn: 0, exp_stat_sn: 0 };
-            match self.negotiate(&mut link, target).await? {
+            self.is_holding_login.set(true);
+            let outcome = self.negotiate(&mut link, target).await;
+            self.is_holding_login.set(outcome.as_ref().is_err_and(|error| error.kind() == UNANSWERED));
+            match outcome? {
                 Outcome::LoggedIn => {
                     link.inbox.digests = link.limits.digests;
                     return Ok(link);

@@ -6,7 +6,6 @@
 //! Before a login is used, it must show the same disk, and the reservation if the session relies on it.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
 use std::time::Duration;
@@ -75,8 +74,6 @@ pub(crate) struct Path {
     /// Whether the registrar's last list of the keys had its draining key, and no drain has ended since.
     pub was_seen_draining: Cell<bool>,
     pub vetting: Vetting,
-    /// The keys that have lacked a path in every list since its last login. `None` until there has been one.
-    pub suspects: RefCell<Option<BTreeSet<u64>>>,
     pub doubts: RefCell<Doubts>,
     /// How many commands have been sent on it.
     pub commands: Cell<u64>,
@@ -135,7 +132,6 @@ impl Session {
             registration: Cell::new(Registration::Absent),
             was_seen_draining: Cell::new(false),
             vetting: Vetting::default(),
-            suspects: RefCell::default(),
             doubts: RefCell::default(),
             commands: Cell::new(0),
         });
@@ -254,7 +250,6 @@ impl Path {
         self.changed_at.set(now());
         self.logins.update(|logins| logins + 1);
         self.has_written.set(false);
-        self.suspects.take();
         self.access_changed.notify_one();
         session.require_vetting(self);
         self.end_doubts(session);

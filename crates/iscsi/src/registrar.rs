@@ -510,15 +510,17 @@ impl Registrar {
         Ok(())
     }
 
-    /// Whether one controller's loss could have taken all the node's registrations. If every path had one, only a
-    /// preemption explains that none has, except on LIO.
+    /// Whether one controller's loss could have taken all the node's registrations. If every path and every controller had
+    /// one, only a preemption explains that none has, except on LIO.
     fn is_short_of_a_path(&self) -> bool {
         let had_the_key = |path: &Rc<Path>| {
             matches!(path.registration.get(), Registration::Admitted { .. } | Registration::Questioned { .. })
         };
-        !self.has_tried_to_leave
-            && (self.session.may_lose_any_registration()
-                || !self.session.paths.borrow().iter().all(had_the_key))
+        let paths = self.session.paths.borrow();
+        let is_beside_one = |other: &Rc<Path>| paths.iter().any(|path| path.controller == other.controller);
+        let was_everywhere =
+            paths.iter().all(had_the_key) && self.session.all_paths().iter().all(is_beside_one);
+        !self.has_tried_to_leave && (self.session.may_lose_any_registration() || !was_everywhere)
     }
 
     /// Whether a drain can do without a reset. On LIO and FreeBSD it comes only when the lost path's writes have been waited out.
@@ -543,9 +545,7 @@ impl Registrar {
     }
 
     async fn read_keys(&self, path: &Path) -> Result<Vec<u64>> {
-        let logins = self.session.logins();
         let listed = keys::parse_keys(&self.send(path, keys::read_keys()).await?)?;
-        self.session.note_keys(logins, &listed);
         for path in self.session.paths.borrow().iter() {
             path.was_seen_draining.set(listed.contains(&keys::draining(self.key, path.number)));
         }

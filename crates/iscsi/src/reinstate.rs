@@ -40,7 +40,7 @@ const DESCRIPTOR_HEAD_BYTES: usize = 24;
 #[derive(Clone)]
 pub(crate) struct ListedNexus {
     pub key: u64,
-    relative_target_port: u64,
+    pub relative_target_port: u64,
     pub initiator_name: String,
     pub isid: u64,
 }
@@ -91,7 +91,9 @@ impl Takeover {
                 UNAUTHORIZED => false,
                 _ => began.elapsed() < LOST_AFTER,
             };
-            let is_overdue = began.elapsed() >= resets.command_timeout.get();
+            // No time is long enough for a write that the target shows to be still in its hands.
+            let is_held = error.kind() == UNANSWERED && self.session.vendor.get().waits_only_in_logins();
+            let is_overdue = !is_held && began.elapsed() >= resets.write_lifetime();
             if is_overdue {
                 resets.outwaited.borrow_mut().insert(isid);
             }
@@ -163,13 +165,6 @@ pub(crate) async fn unregister_one(session: &Session, status: &[u8], dead: u64) 
         }
     }
     false
-}
-
-/// Whether `status` lists `key` at the target port where it lists `path`.
-pub(crate) fn is_listed_beside(path: &Path, status: &[u8], key: u64) -> bool {
-    let listed = parse(status);
-    let port = listed.iter().find(|own| own.isid == path.portal.isid()).map(|own| own.relative_target_port);
-    listed.iter().any(|nexus| nexus.key == key && Some(nexus.relative_target_port) == port)
 }
 
 /// The whole descriptors in `status` that name an iSCSI initiator port.

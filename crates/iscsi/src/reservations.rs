@@ -75,11 +75,12 @@ impl Fencing for Initiator {
 
     async fn may_hide_a_write(&self, victim_key: u64) -> Result<bool> {
         let (session, victim) = (&self.shared.session.0, keys::family(victim_key));
-        if !session.has_several_paths() || session.is_on_every_path(&self.list_keys().await?, victim) {
+        if !session.has_several_paths() {
             return Ok(false);
         }
-        let status = self.send(reinstate::read_full_status()).await.result.unwrap_or_default();
-        Ok(!session.has_watched(victim, &status))
+        // Another node may use any of the target ports, so the spares count too.
+        Ok(self.list_keys().await?.into_iter().filter(|key| *key == victim).count()
+            < session.all_paths().len())
     }
 
     async fn end_sessions(&self, victim_key: u64) -> Result<()> {
@@ -117,16 +118,16 @@ impl Fencing for Initiator {
         self.shared.session.0.share_reset().await
     }
 
-    async fn drain_unless_refused(&self) -> Result<()> {
-        self.shared.session.0.share_attempt_to_reset().await
-    }
-
     async fn reserve(&self) -> Result<()> {
         self.send(keys::reserve(self.key()?)).await.result.map(drop)
     }
 
     async fn anchor_reservation(&self, sentinel_key: u64) -> Result<()> {
         self.anchor(keys::family(sentinel_key)).await
+    }
+
+    async fn spread_sentinel(&self, sentinel_key: u64) -> Result<()> {
+        self.spread(keys::family(sentinel_key)).await
     }
 
     async fn is_reserved(&self) -> Result<bool> {
@@ -179,12 +180,8 @@ impl Initiator {
         self.shared.key.get().ok_or(Error::Fenced)
     }
 
-    async fn list_keys(&self) -> Result<Vec<u64>> {
-        let session = &self.shared.session.0;
-        let logins = session.logins();
-        let listed = keys::parse_keys(&self.send(keys::read_keys()).await.result?)?;
-        session.note_keys(logins, &listed);
-        Ok(listed)
+    pub(crate) async fn list_keys(&self) -> Result<Vec<u64>> {
+        keys::parse_keys(&self.send(keys::read_keys()).await.result?)
     }
 
     pub(crate) async fn send(&self, request: Request) -> Reply {

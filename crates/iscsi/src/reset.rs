@@ -24,6 +24,9 @@ use crate::{Error, Result};
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const RESEND_PAUSE: Duration = Duration::from_millis(20);
 
+/// The usual [`Options::command_timeout`](crate::Options::command_timeout).
+pub(crate) const COMMAND_TIMEOUT: Duration = Duration::from_secs(180);
+
 /// One session's resets.
 #[derive(Default)]
 pub(crate) struct Resets {
@@ -31,34 +34,36 @@ pub(crate) struct Resets {
     pub command_timeout: Cell<Duration>,
     /// The ISIDs of other nodes' sessions for which that time has been waited out.
     pub outwaited: RefCell<BTreeSet<u64>>,
-    proofs: Shared,
-    /// Those that end at a refusal. They prove nothing to a caller of the other kind, and need not wait for one.
-    attempts: Shared,
-}
-
-/// Resets of one kind, which callers that come together share.
-#[derive(Default)]
-struct Shared {
     begun: Cell<u64>,
     /// The number of the last that succeeded. Locked while one is under way.
     completed: Mutex<u64>,
 }
 
+impl Resets {
+    /// For how long a fenced path's writes are waited out, where nothing can end them. One process's setting must not put
+    /// what the others have saved at risk, so it can only lengthen that.
+    pub fn write_lifetime(&self) -> Duration {
+        self.command_timeout.get().max(COMMAND_TIMEOUT)
+    }
+}
+
 impl Session {
     /// Returns once no command that the disk had accepted before this call can still take effect.
     ///
-    /// If the disk refuses the reset, it returns as soon as the caller `has_other_proof`.
+    /// If the disk refuses the reset, it returns as soon as the caller `has_other_proof`, or the writes have been waited out.
+    /// Only time in which the array is at work counts for that: a controller that hangs neither ends nor drops a write.
     pub async fn reset_unit(&self, has_other_proof: impl AsyncFn() -> bool) -> Result<()> {
         tracing::warn!("resetting the logical unit, to be sure that a fenced path's writes have ended");
-        let (began, bound) = (now(), self.resets.command_timeout.get());
+        let (mut waited, bound) = (Duration::ZERO, self.resets.write_lifetime());
         // An array may refuse only while it fails over, or is being reset by another node.
         for attempt in 0.. {
+            let asked = now();
             match self.send_reset().await {
                 Ok(()) => {
                     self.stats.borrow_mut().resets += 1;
                     break;
                 }
-                Err(Error::Rejected(_)) if began.elapsed() >= bound => break,
+                Err(Error::Rejected(_)) if waited >= bound => break,
                 Err(Error::Rejected(_)) if has_other_proof().await => {
                     reached("a refused reset was not needed");
                     break;
@@ -72,6 +77,9 @@ impl Session {
                 Err(error) => return Err(error),
             }
             sleep(RETRY_PAUSE).await;
+            if !self.all_paths().iter().any(|path| path.portal.is_holding_login.get()) {
+                waited += asked.elapsed().min(RETRY_PAUSE * 2);
+            }
         }
         Ok(())
     }
@@ -107,23 +115,13 @@ impl Session {
 
     /// Like [`Self::reset_unit`], but a reset that another caller begins after this call will do.
     pub async fn share_reset(&self) -> Result<()> {
-        self.resets.proofs.share(self.reset_unit(async || false)).await
-    }
-
-    /// The same, but it returns at once if the disk refuses.
-    pub async fn share_attempt_to_reset(&self) -> Result<()> {
-        self.resets.attempts.share(self.reset_unit(async || true)).await
-    }
-}
-
-impl Shared {
-    async fn share(&self, reset: impl Future<Output = Result<()>>) -> Result<()> {
-        let too_early = self.begun.get();
-        let mut completed = self.completed.lock().await;
+        let Resets { begun, completed, .. } = &self.resets;
+        let too_early = begun.get();
+        let mut completed = completed.lock().await;
         if *completed <= too_early {
-            self.begun.update(|begun| begun + 1);
-            reset.await?;
-            *completed = self.begun.get();
+            begun.update(|begun| begun + 1);
+            self.reset_unit(async || false).await?;
+            *completed = begun.get();
         }
         Ok(())
     }

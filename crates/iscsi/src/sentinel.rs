@@ -1,6 +1,9 @@
-//! Getting the reservation back from Linux's LIO, when that has restarted.
+//! Keeping the reservation through restarts, by a key that belongs to no node: the *sentinel*.
 //!
-//! LIO ties even an all-registrants reservation to one registration, which is the sentinel's. After a restart it keeps
+//! The reservation goes with the last registration, and a controller that restarts may forget its own. Nodes use only some
+//! of the controllers, so the sentinel is registered at each, and again wherever it has been forgotten.
+//!
+//! Linux's LIO ties even an all-registrants reservation to one registration, which is the sentinel's. After a restart it keeps
 //! each saved registration asleep until it knows that initiator's name (`core_scsi3_check_aptpl_registration`), and
 //! without an access list it learns a name only by a login. Until then it shows no reservation.
 //!
@@ -28,6 +31,7 @@ const NAME: &str = "iqn.2026-01.org.allmend:sentinel";
 const WAKING_ATTEMPTS: usize = 4;
 const WAKING_PAUSE: Duration = Duration::from_millis(500);
 const MOVE_MAX: Duration = Duration::from_secs(10);
+const REGISTRATION_MAX: Duration = Duration::from_secs(2);
 
 impl Session {
     /// Whether a restart can cost even a sole path its registration. LIO saves only those that are awake, so one that
@@ -78,6 +82,45 @@ impl Session {
 }
 
 impl Initiator {
+    /// Registers the sentinel, whose key is `key`, at each controller that serves and lacks it.
+    pub(crate) async fn spread(&self, key: u64) -> Result<()> {
+        let session = &self.shared.session.0;
+        let paths = session.all_paths();
+        // LIO keeps one list for all its portals.
+        if session.vendor.get() == Vendor::Lio || paths.iter().all(|it| it.controller == paths[0].controller)
+        {
+            return Ok(());
+        }
+        let count = self.list_keys().await?.into_iter().filter(|listed| *listed == key).count();
+        if count >= paths.len() {
+            return Ok(());
+        }
+        let mut listed =
+            reinstate::parse(&self.send(reinstate::read_full_status()).await.result.unwrap_or_default());
+        listed.retain(|nexus| nexus.key == key);
+        if listed.len() != count {
+            return Ok(());
+        }
+        let has_it = |port: u16| listed.iter().any(|nexus| nexus.relative_target_port == u64::from(port));
+        let covered = paths.iter().filter(|path| path.relative_port().is_none_or(has_it));
+        let mut covered = BTreeSet::from_iter(covered.map(|path| path.controller.get()));
+        // An access list has let that name in before. Our own would outlive our fence on a disk that goes by names.
+        let known = listed.first().map(|it| it.initiator_name.clone());
+        let name = known.or(session.sentinel_names.borrow().first().cloned()).unwrap_or(NAME.to_owned());
+        for path in paths.iter().filter(|path| path.is_up() && covered.insert(path.controller.get())) {
+            let portal = path.portal.posing_as(name.clone(), path.portal.twin().isid());
+            if let Some(aside) = Aside::open(session, path, portal).await
+                && !session.has_given_up()
+                && timeout(REGISTRATION_MAX, aside.ask(keys::register(key)))
+                    .await
+                    .is_ok_and(|it| it.result.is_ok())
+            {
+                reached("the sentinel was registered at another controller");
+            }
+        }
+        Ok(())
+    }
+
     /// Learns the names of the sentinel, whose key is `key`. On LIO it moves the sentinel to [`NAME`].
     ///
     /// The names are kept on a disk of any vendor, since appliances sell LIO as their own.

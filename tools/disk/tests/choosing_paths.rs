@@ -295,3 +295,19 @@ fn on_lio_no_write_lands_on_a_later_one_however_portal_groups_come_and_go() {
         load.assert_running();
     });
 }
+
+#[test]
+fn nor_does_one_that_a_hung_portal_group_holds_for_longer_than_the_command_timeout() {
+    simulate(4, async || {
+        let array = new_array(2, lio(Faults { hangs_hold_writes: true, ..late_writes(1500) }));
+        let options = Options { command_timeout: ms(2000), ..Options::default() };
+        let disk = registered_with(&array, WRITER, options).await;
+        let load = Load::start(&array, &disk, Host::current());
+        for state in [Optimized, Hung, Optimized] {
+            array.set_controller(0, state);
+            sleep(ms(10_000)).await;
+        }
+        assert_writes_soon(&disk).await;
+        load.assert_running();
+    });
+}

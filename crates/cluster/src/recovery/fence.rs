@@ -8,8 +8,7 @@
 //! the fence there, and the others go by that record.
 //!
 //! If no record comes and the fencer no longer beats (see `fencer`), or the answers were not clean, or the key has no slot, the proof is a reset of the disk. So it
-//! is if the victim has marked its slot as draining. For one that keeps no such mark, a reset is tried if it lacks a
-//! path, and a controller may have given it an older key back.
+//! is if the victim has marked its slot as draining, or keeps no such mark and lacks a path.
 //! A second fencer that finds no key left to take spoils nothing, so the first one's record still ends its wait.
 
 use std::rc::{Rc, Weak};
@@ -113,12 +112,11 @@ pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced
         if !planted(Bug::NoFencing) {
             me.disk.end_sessions(key.0).await?;
         }
-        let is_suspect = is_draining.is_none() && me.disk.may_hide_a_write(key.0).await?;
-        let is_proved = shut_out(&me.disk, key).await? && is_draining != Some(true);
-        if is_proved && is_suspect {
-            reached("a fenced node's key may have been given back");
-            me.disk.drain_unless_refused().await?;
-        }
+        let may_hide_a_write = match is_draining {
+            Some(is_draining) => is_draining,
+            None => me.disk.may_hide_a_write(key.0).await?,
+        };
+        let is_proved = shut_out(&me.disk, key).await? && !may_hide_a_write;
         // Without it, the victim can write with no key.
         me.check_reservation().await?;
         me.count(|stats| stats.fences += u64::from(is_proved));

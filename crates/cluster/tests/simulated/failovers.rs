@@ -372,6 +372,27 @@ fn the_reservation_outlasts_the_last_unmount_though_each_controller_has_lost_its
     });
 }
 
+#[test]
+fn it_also_outlasts_controllers_that_lose_their_registrations_in_turn_under_a_node_with_one_path() {
+    simulate(8, async || {
+        let controllers = pick(&[2, 3]);
+        let farm = Farm::format_array(8, controllers).await;
+        farm.paths.set(1);
+        farm.mount_all([0]).await;
+        for controller in (0..controllers.into()).cycle().take(6) {
+            farm.disk.set_controller(controller, Dead);
+            farm.disk.lose_registrations(controller);
+            sleep(ms(pick(&[50, 1000]))).await;
+            farm.disk.set_controller(controller, Optimized);
+            sleep(ms(3000)).await;
+        }
+        assert_eq!(farm.members(), [0]);
+        farm.check_nothing_leaks().await;
+        let registered = farm.disk.report().initiators.iter().filter(|it| it.registered).count();
+        assert_eq!(registered, usize::from(controllers) + 1);
+    });
+}
+
 /// Its guardian and its successor both fence it, so that only a reset proves the fence, and that waits for the write.
 #[test]
 fn one_held_write_of_a_dead_node_stops_no_other_nodes_heartbeats() {
@@ -519,8 +540,12 @@ fn but_not_if_it_has_been_fenced_as_well() {
 /// The first controller dies with a write of node 0, which it holds for 20 s. The node's drain takes that path's
 /// registration, so that no fencer's preemption will wait for the write.
 async fn begin_a_long_drain(controllers: u16) -> (std::rc::Rc<Farm>, NodeId) {
-    let farm = Farm::format_array(8, controllers).await;
-    (1..controllers.into()).for_each(|controller| farm.disk.set_controller(controller, NonOptimized));
+    begin_a_long_drain_on(Farm::format_array(8, controllers).await).await
+}
+
+pub async fn begin_a_long_drain_on(farm: std::rc::Rc<Farm>) -> (std::rc::Rc<Farm>, NodeId) {
+    let controllers = farm.disk.report().controllers.len();
+    (1..controllers).for_each(|controller| farm.disk.set_controller(controller, NonOptimized));
     farm.mount_all([0]).await;
     let victim = farm.node(0).me();
     let key = farm.control(victim.slot).tenant.unwrap().key.0;
@@ -605,7 +630,7 @@ fn keys_of(farm: &Farm, node: NodeId) -> Vec<u64> {
 }
 
 /// Kills a node in a long drain, and gives its last path the plain key back.
-fn give_the_plain_key_back(farm: &Farm, victim: NodeId) {
+pub fn give_the_plain_key_back(farm: &Farm, victim: NodeId) {
     farm.host(0).kill();
     farm.disk.replace_key(keys_of(farm, victim)[0], farm.control(victim.slot).tenant.unwrap().key.0);
 }

@@ -76,6 +76,8 @@ pub struct Farm {
     pub rejoins: Cell<bool>,
     /// How many others each node calls when it sees a new view, as the keepers of the lock table do.
     pub keepers_called: Cell<usize>,
+    /// The most paths that a session uses which is opened from now on.
+    pub paths: Cell<u8>,
 }
 
 impl Farm {
@@ -109,6 +111,7 @@ impl Farm {
             chatter: Cell::new(Some(ms(20))),
             rejoins: Cell::default(),
             keepers_called: Cell::default(),
+            paths: Cell::new(allmend_iscsi::PATHS_MAX),
         });
         format_disk(&farm.connect().await, &farm.superblock).await.unwrap();
         farm.disk.poke(0, &farm.superblock.encode());
@@ -124,7 +127,7 @@ impl Farm {
 
     pub async fn connect(&self) -> Disk {
         loop {
-            let options = Options { paths: allmend_iscsi::PATHS_MAX, ..Options::default() };
+            let options = Options { paths: self.paths.get(), ..Options::default() };
             match allmend_iscsi::connect(&self.disk.url(), options).await {
                 Ok(disk) => return disk,
                 Err(_) => sleep(ms(100)).await,

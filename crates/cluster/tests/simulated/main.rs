@@ -12,6 +12,7 @@ mod failovers;
 mod farm;
 mod fencers;
 mod key_comes_back;
+mod late_writes;
 mod lio_restarts;
 mod lost_reservation;
 mod membership;
