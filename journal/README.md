@@ -165,6 +165,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Open, wholly or in part
 
+- [A wrong clock showed private files](bugs/a-wrong-clock-showed-private-files.md)
+- [A wrong clock restores an older version](bugs/a-wrong-clock-restores-an-older-version.md)
 - [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
 - [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
@@ -251,6 +253,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Every successor panicked over a descriptor that it was to discard](bugs/every-successor-panicked.md)
 - [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)
 - [For a minute after a fence, deleting made no room under a quota](bugs/a-quota-stayed-full-after-a-fence.md)
+- [A full quota freed a file that a program held](bugs/a-full-quota-freed-a-held-file.md)
+- [A mapping passed its quota without bound](bugs/a-mapping-passed-its-quota.md)
 - [A damaged quota file deleted for good](bugs/a-damaged-quota-file-deleted-for-good.md)
 - [A disabled trash came back](bugs/a-disabled-trash-came-back.md)
 - [A full volume had no trash](bugs/a-full-volume-had-no-trash.md)

@@ -17,6 +17,10 @@ The counts are in memory only. Adopted orphans count against nobody, but lessen 
 
 Charging the file's owner would need no caller, but a hoarder could then keep others from replacing his files. As it is, he can use up the share of somebody who deletes tens of thousands of files that he holds open.
 
+## A dozen ids
+
+A review noted that a job with a range of subordinate ids has a dozen: the 14th hoarder got no file at all. Another 32nd of the cells is now open to any user for his first eight files, so it takes one id for every 256 cells, and over 50 on the smallest ledger.
+
 ## Test
 
-`users_who_hoard_deleted_files_leave_room_for_those_of_the_next` and `deleting_open_files_through_an_owner_takes_only_the_callers_share_there`, in `fs/tests/fs/ledger.rs`.
+`dozens_of_users_who_hoard_deleted_files_leave_room_for_a_few_of_anothers`, `users_who_hoard_deleted_files_leave_room_for_those_of_the_next` and `deleting_open_files_through_an_owner_takes_only_the_callers_share_there`, in `fs/tests/fs/ledger.rs`.

@@ -19,4 +19,4 @@ The removal of another node's young file asks that node once in ten seconds, and
 **A mistake.** The first build stamped records by the bin's clock. A review found that a node of `c7713e51` takes the stamp for a time of day, and would have deleted early by all the time
 for which the volume had been unmounted. Now the stamp keeps its meaning, and the clock makes up its lag when the older records have gone. Until then, newer ones may outlast `--keep` by that lag.
 
-**What is left.** A bin of 0.2.0 gets its first reading from the time of day of its first new tender. The order of versions, the order in which bins give way to a full volume, and who may see what was removed before a directory was opened still go by times of day.
+**What is left.** A bin of 0.2.0 gets its first reading from the time of day of its first new tender. The order in which bins give way to a full volume still goes by times of day.

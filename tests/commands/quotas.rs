@@ -174,3 +174,57 @@ fn writers_stop_at_the_limit_although_one_is_killed() {
     assert!((LIMIT - MIB / 4..LIMIT + LIMIT / 8).contains(&used), "{used} bytes");
     farm.finish();
 }
+
+#[test]
+fn a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store() {
+    let farm = Farm::new(2);
+    let job = "
+import mmap, os, signal, sys
+fd = os.open('0/show/grid', os.O_RDWR | os.O_CREAT)
+os.ftruncate(fd, 256 << 20)
+grid, stored = mmap.mmap(fd, 0), memoryview(mmap.mmap(-1, 8)).cast('Q')
+assert not any(grid[at] for at in range(192 << 20, 256 << 20, 4096)), 'loads cost nothing'
+if not os.fork():
+    for at in range(0, 192 << 20, 4096): grid[at] = 1; stored[0] += 1
+    os._exit(0)
+assert os.wait()[1] & 127 == signal.SIGBUS
+grid.flush()
+assert 9 << 8 < stored[0] < 14 << 8, stored[0]
+assert open('1/show/grid', 'rb').read(16 << 20).count(1) == stored[0]
+grid[0] = 2
+grid.flush()
+assert os.spawnv(os.P_WAIT, sys.argv[1], ['allmend', 'quota', 'set', '1/show', '--bytes', '1G']) == 0
+grid[100 << 20] = 3
+";
+    farm.shell("mkdir 0/show");
+    quota(&farm, "set", &farm.path(0, "show"), &["--bytes", "10M"]).expect_success();
+    farm.shell(&format!("ulimit -c 0; python3 -c \"{job}\" {}", env!("CARGO_BIN_EXE_allmend")));
+    farm.finish();
+}
+
+#[test]
+fn a_full_quota_frees_no_removed_file_that_is_held_by_its_path() {
+    let farm = Farm::new(1);
+    farm.shell("mkdir 0/show");
+    quota(&farm, "set", &farm.path(0, "show"), &["--bytes", "1M"]).expect_success();
+    let job = "
+import os, time
+os.chdir('0/show')
+fill = lambda name: os.system(f'head -c 768K /dev/zero >{name}')
+for remove in os.unlink, lambda name: os.rename('output', name):
+    assert not fill('input')
+    held, output = os.open('input', os.O_PATH), os.open('output', os.O_WRONLY | os.O_CREAT)
+    remove('input')
+    try: os.posix_fallocate(output, 0, 768 << 10)
+    except OSError: os.ftruncate(output, 0)
+    time.sleep(1.5)
+    with open(f'/proc/self/fd/{held}', 'rb') as file: assert len(file.read()) == 768 << 10
+    os.close(held), os.close(output)
+    while os.statvfs('.').f_bfree < 200: time.sleep(0.1)
+for turn in range(20):
+    assert not fill('unheld')
+    os.unlink('unheld')
+";
+    farm.shell(&format!("python3 -c \"{job}\""));
+    farm.finish();
+}

@@ -156,6 +156,11 @@ impl Stamp {
         Self(self.0.saturating_sub(u64::from(seconds) << 16))
     }
 
+    /// The time of day at which it begins.
+    pub fn time(self) -> Time {
+        Time::new((self.0 >> 16) as i64, (((self.0 & 0xffff) * 1_000_000_000) >> 16) as u32)
+    }
+
     /// The one that is so much `time` later.
     pub fn later_by(self, time: Duration) -> Self {
         Self(self.0.saturating_add(((time.as_nanos() << 16) / 1_000_000_000) as u64)).min(Self::MAX)

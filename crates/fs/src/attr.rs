@@ -161,7 +161,7 @@ impl Fs {
                 let mut edit = Edit::new(self, &locked, space);
                 edit.set_attributes(change).await?;
                 if file.is_directory() {
-                    Box::pin(edit.note_opening(&old)).await?;
+                    Box::pin(edit.note_opening(self, &old)).await?;
                 }
                 self.commit([edit]).await?;
                 self.settle_permissions(&locked, &old).await?;

@@ -57,7 +57,7 @@ pub enum Error {
     OtherQuota,
     #[error("the directory has no quota")]
     NoQuota,
-    #[error("this node could not read which trees have a trash")]
+    #[error("this node could not read the trees' limits, and which have a trash")]
     NoPolicy,
     #[error("another quota is being added or removed")]
     QuotaBusy,

@@ -88,6 +88,7 @@ pub use permissions::{
     ANY_GROUP, Caller, Capability, EXECUTE, Permissions, READ, Root, TO_APPEND, User, WRITE,
 };
 pub use silent::PagesPin;
+pub use space::Reprieve;
 pub use space::Unmapping;
 pub use space::read_usage;
 pub use stats::{FsStats, Stats};

@@ -76,6 +76,9 @@ pub const FILE_NOTES: Channel = Channel(210);
 /// What is your time of day, if your clock had never been set back?
 pub const CLOCK: Channel = Channel(211);
 
+/// What is the latest time that a removal may bear: of yours, or if so asked, of anybody's?
+pub const LATEST_TIME: Channel = Channel(212);
+
 /// This file has grown to this size. Do you still have it open?
 pub const EXTENDED: Channel = Channel(29);
 

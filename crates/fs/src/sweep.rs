@@ -8,7 +8,7 @@ use futures::future::LocalBoxFuture;
 
 use crate::inode::Exclusive;
 use crate::inode::txn::{Edit, Fate};
-use crate::space::{self, Outcome, Reservation, is_stalled};
+use crate::space::{self, Outcome, Reprieve, Reservation, is_stalled};
 use crate::{Fs, Lock, Result};
 
 impl space::Files for Fs {
@@ -38,9 +38,15 @@ impl space::Files for Fs {
 }
 
 impl Fs {
+    /// For a `file` that is about to lose a name, and that the kernel may be using without having opened it.
+    pub fn reprieve(&self, file: FileId) -> Reprieve {
+        self.orphans.reprieves.grant(file)
+    }
+
     /// Says that this node's kernel has forgotten `file`. If that has no name, and no other node has ever asked for it, nobody
     /// is left to use its grace. Freed before the next checkpoint, it costs neither a write of its inode nor a tombstone.
     pub fn note_forgotten(&self, file: FileId) {
+        self.orphans.reprieves.end_all(file);
         if self.journal.never_home(file.block()) && self.locks.is_unheard_of(Lock::File(file).key()) {
             self.orphans.end_grace(file);
         }
@@ -78,6 +84,8 @@ impl Fs {
         } else if !fields.has(Flag::Deleting) && self.is_spared(file, locked.guard()).await? {
             env::reached("an orphan was spared for a successor");
             return Ok(Outcome::InDoubt);
+        } else if !fields.has(Flag::Deleting) && self.orphans.reprieves.cover(file) {
+            return Ok(Outcome::Reprieved);
         } else if fields.is_kept() && locked.has_unwritten() {
             // A failure is counted in the inode.
             _ = self.write_back(locked).await;

@@ -198,7 +198,7 @@ impl Fs {
             locked.acl.take();
             change(&mut edit, &old).await?;
             if file.is_directory() {
-                Box::pin(edit.note_opening(&old)).await?;
+                Box::pin(edit.note_opening(self, &old)).await?;
             }
             Box::pin(self.have_writers_register(&locked, edit.fields().mode.get())).await?;
             edit.fields().changed = now();

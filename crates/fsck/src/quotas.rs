@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use allmend_format::inode::Inode;
 use allmend_format::item::{CONTENT, Mapping, XATTR_PLACE_KEYS};
-use allmend_format::quota::{Amount, PAGES_MAX, Quota, QuotaId};
+use allmend_format::quota::{Amount, PAGES_MAX, Quota, QuotaId, QuotaState};
 use allmend_format::{Block, BlockAddr, BlockKind, Damage, FileId, Slot, Superblock};
 
 use crate::census::{Census, FileNumber};
@@ -24,6 +24,8 @@ pub(crate) struct Quotas {
     records: BTreeMap<QuotaId, Quota>,
     /// For each page that every slot has, where those lie, by slot.
     pub pages: Vec<Vec<BlockAddr>>,
+    /// The files that are to get another label.
+    proper_labels: BTreeMap<FileId, Option<QuotaId>>,
 }
 
 impl Quotas {
@@ -54,13 +56,20 @@ impl Quotas {
             }
         }
         quotas.check_labels(census);
+        quotas.compare_labels(census, namespace);
         quotas.check_counters(volume, census).await?;
         Ok(quotas)
     }
 
-    /// Takes off the `inode` of `file` whatever refers to quotas that do not exist.
+    /// Takes off the `inode` of `file` whatever refers to quotas that do not exist, and gives it the label of its tree.
     pub fn mend(&self, file: FileId, inode: &mut Inode) {
-        inode.quota = inode.quota.get().filter(|id| self.is_counted(*id)).into();
+        inode.quota = self
+            .proper_labels
+            .get(&file)
+            .copied()
+            .unwrap_or(inode.quota.get())
+            .filter(|id| self.is_counted(*id))
+            .into();
         inode.inner_quota = inode.inner_quota.get().filter(|id| self.has_top(*id, file)).into();
         inode.set_quota_file(inode.quota_file().and(self.file));
     }
@@ -85,7 +94,7 @@ impl Quotas {
         // A crash may have left the last page laid out for only some of the slots. No quota is counted there yet.
         let pages = items.blocks.chunks_exact(superblock.slots_max.into()).map(<[_]>::to_vec).collect();
         let records = records.into_iter().map(|quota| (quota.id, quota)).collect();
-        let quotas = Self { file: Some(inode.owner().as_file()), records, pages };
+        let quotas = Self { file: Some(inode.owner().as_file()), records, pages, ..Self::default() };
         Ok(quotas.records.keys().all(|id| quotas.is_counted(*id)).then_some(quotas))
     }
 
@@ -100,6 +109,43 @@ impl Quotas {
     fn all_pages(&self) -> impl Iterator<Item = (usize, Slot, BlockAddr)> {
         (self.pages.iter().enumerate())
             .flat_map(|(page, addrs)| (0..).zip(addrs).map(move |(slot, addr)| (page, Slot(slot), *addr)))
+    }
+
+    /// Whether a directory can have `label` only from its parent. That is not so during a walk, nor for what one has missed
+    /// of a quota that was going.
+    pub fn must_be_handed_down(&self, label: Option<QuotaId>) -> bool {
+        let is_at_rest = |quota: &Quota| matches!(quota.state, QuotaState::Active | QuotaState::Retired);
+        label.is_none_or(|id| self.records.get(&id).is_some_and(|it| it.state == QuotaState::Active))
+            && self.records.values().all(is_at_rest)
+    }
+
+    /// Finds the subtrees that lack the label of their tree. A file is judged only with its directory, since it may have had
+    /// names in two trees. So a directory keeps its label until a round has mended the files.
+    fn compare_labels(&mut self, census: &mut Census, namespace: &Namespace) {
+        let inner = |dir: FileNumber| census[dir].inner_quota.filter(|id| self.has_top(*id, census[dir].id));
+        // What each directory is to hand down. `None` if no path leads to it.
+        let mut handed_down = BTreeMap::from([(FileNumber::ROOT, Some(inner(FileNumber::ROOT)))]);
+        let mut wrong = Vec::new();
+        for (number, file, _) in census.existing().filter(|_| !self.records.is_empty()) {
+            let Some(holder) = namespace.holder(number) else { continue };
+            let line =
+                Vec::from_iter(namespace.ancestry(holder).take_while(|dir| !handed_down.contains_key(dir)));
+            for dir in line.into_iter().rev() {
+                let from_above = namespace.holder(dir).and_then(|above| handed_down[&above]);
+                handed_down.insert(dir, from_above.map(|label| inner(dir).or(label)));
+            }
+            if let Some(proper) = handed_down[&holder].filter(|proper| *proper != file.quota)
+                && (file.id.is_directory() || file.quota == inner(holder).or(census[holder].quota))
+                && self.must_be_handed_down(file.quota)
+            {
+                wrong.push((number, file.id, proper));
+            }
+        }
+        let has_files = wrong.iter().any(|(_, id, _)| !id.is_directory());
+        for (number, id, proper) in wrong.into_iter().filter(|(_, id, _)| id.is_directory() != has_files) {
+            census.blame(number, Problem::QuotaLabel, "it is not charged to the quota of its tree");
+            self.proper_labels.insert(id, proper);
+        }
     }
 
     /// A label without a record is no damage: a file may be made just as its quota goes. It is still counted.

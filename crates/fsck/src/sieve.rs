@@ -10,7 +10,7 @@
 //! It ends on any input: a plain directory is entered only from its parent, and a kept one only once.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 
 use allmend_format::inode::{FileKind, Flag};
@@ -47,6 +47,8 @@ pub(crate) struct Sifted {
     pub blocks: Residue,
     /// The files and the blocks with each label.
     pub charged: BTreeMap<QuotaId, [Residue; 2]>,
+    /// The labels of the directories that do not have what their parents hand down.
+    pub stray_labels: BTreeSet<Option<QuotaId>>,
 }
 
 impl Sifted {
@@ -81,11 +83,14 @@ struct Entry {
     /// `None` for a record, whose `directory` is its bin.
     kind: Option<FileKind>,
     is_of_bin: bool,
+    /// What the directory hands down.
+    label: Option<QuotaId>,
 }
 
 /// What is still to be listed of a directory.
 struct Listing {
     directory: FileId,
+    label: Option<QuotaId>,
     from_key: u64,
     /// How many entries that is, if the directory tells the truth.
     entries: u64,
@@ -115,7 +120,7 @@ impl Sieve<'_> {
             self.enter_kept(&block);
             let has_place = |file: &FileId| self.volume.superblock.group_of(file.block().into()).is_some();
             if let Some(file) = block.inode().trash_file().filter(has_place) {
-                let entry = Entry { directory: root, file, kind: None, is_of_bin: true };
+                let entry = Entry { directory: root, file, kind: None, is_of_bin: true, label: None };
                 self.examine(entry, self.volume.fetch_one(file.block()).await?).await?;
             }
         }
@@ -205,6 +210,9 @@ impl Sieve<'_> {
             }
             None => inode.records == 0 || entry.is_of_bin != inode.has(Flag::Bin),
         };
+        if entry.kind == Some(FileKind::Directory) && inode.quota.get() != entry.label {
+            self.state.borrow_mut().sifted.stray_labels.insert(inode.quota.get());
+        }
         let has_its_place = match inode.links.get() {
             0 => inode.has(Flag::Trashed) && !(is_directory && inode.size != 0),
             _ => !(is_directory && inode.records != 0),
@@ -293,7 +301,7 @@ impl State {
         if leads_further(block) && !block.node().is_empty() {
             let (directory, inode) = (block.owner().as_file(), block.inode());
             let entries = if inode.has(Flag::Bin) { BATCH_ENTRIES } else { inode.size.get() };
-            self.unlisted.push(Listing { directory, from_key: 0, entries });
+            self.unlisted.push(Listing { directory, label: inode.handed_down(), from_key: 0, entries });
         }
     }
 }
@@ -317,19 +325,21 @@ impl Visitor for Lister<'_> {
     }
 
     fn item(&mut self, key: u64, value: &[u8]) {
-        let directory = self.listing.directory;
+        let Listing { directory, label, .. } = self.listing;
         let entry = || match self.layout {
             Layout::Records => Referent::of(key, value).map(|to| Entry {
                 directory,
                 file: to.file,
                 kind: None,
                 is_of_bin: to.is_bin,
+                label,
             }),
             _ => DirEntry::decode(value).ok().map(|it| Entry {
                 directory,
                 file: it.file,
                 kind: Some(it.kind),
                 is_of_bin: false,
+                label,
             }),
         };
         if self.wants(&(key..=key))

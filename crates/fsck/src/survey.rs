@@ -94,7 +94,10 @@ impl Survey {
         }
         let quotas = Quotas::check(volume, &mut census, &namespace, &contested).await?;
         // The labels of plain files have been taken on trust.
-        if census.sifted.charged.keys().any(|label| !quotas.is_counted(*label)) {
+        let Sifted { charged, stray_labels, files, .. } = &census.sifted;
+        if charged.keys().any(|label| !quotas.is_counted(*label))
+            || files.get() != 0 && stray_labels.iter().any(|label| quotas.must_be_handed_down(*label))
+        {
             *cells = Cells::all_suspect();
             return Ok(None);
         }

@@ -135,11 +135,26 @@ impl Scrub<'_> {
         Ok((own, stream::iter(listed).map(check).buffered(ENTRIES_AT_ONCE).try_collect().await?))
     }
 
+    /// What cannot be read is told where it is found.
+    async fn is_mislabelled(&self, dir: FileId, parent: FileId) -> Result<bool> {
+        self.fs
+            .is_mislabelled(dir, parent)
+            .await
+            .or_else(|error| if error.is_damage() { Ok(false) } else { Err(error) })
+    }
+
     async fn entry(&self, directory: FileId, name: &[u8], file: FileId, stated: FileKind) -> Result<Verdict> {
         let mut verdict = Verdict::default();
         match self.file(file, FIRST_BLOCKS).await {
             Ok(Some((kind, found))) => {
                 verdict = found;
+                if file.is_directory() && self.is_mislabelled(file, directory).await? {
+                    self.blame(
+                        &mut verdict,
+                        Problem::QuotaLabel,
+                        "it is not charged to the quota of its tree".into(),
+                    );
+                }
                 if kind != stated {
                     self.blame(
                         &mut verdict,

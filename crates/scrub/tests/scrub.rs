@@ -80,6 +80,23 @@ fn a_damaged_inode_is_named_by_its_path() {
 }
 
 #[test]
+fn so_is_a_directory_that_lacks_the_quota_of_its_tree() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let fs = specimen.mount().await.unwrap();
+        fs.set_quota(fs.root(), Default::default()).await.unwrap();
+        assert_eq!(found(&scrub(&fs, fs.root()).await), []);
+        sleep(Duration::from_secs(5)).await;
+        fs.unmount().await.unwrap();
+        let (mut dir, mut bytes) = (specimen.block(specimen.file("/frames").block()), Vec::new());
+        dir.inode_mut().quota = None.into();
+        dir.seal_into(specimen.superblock().seal_key, &mut bytes);
+        specimen.disk.poke(dir.addr().offset(), &bytes);
+        let fs = specimen.mount().await.unwrap();
+        assert_eq!(found(&scrub(&fs, fs.root()).await), [("/frames", Problem::QuotaLabel)]);
+    });
+}
+
+#[test]
 fn so_is_a_directory_with_a_damaged_tree() {
     finds(
         &[("/wide", Problem::BadBlock), ("/wide", Problem::Size), ("/wide", Problem::BlockCount)],

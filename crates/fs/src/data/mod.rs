@@ -9,6 +9,7 @@ mod buffer;
 mod cache;
 mod gather;
 mod handle;
+mod holes_for_mappings;
 mod inline;
 mod loss;
 mod mapper;

@@ -69,6 +69,7 @@ impl Fs {
             let locked = self.exclusive_contents(handle.file()).await?;
             let growth = Growth::prepare(self, &locked, locked.size()).await?;
             if growth.is_empty() || locked.size() <= announced {
+                Box::pin(self.hand_out_holes(&locked, offset..offset.saturating_add(length as u64))).await?;
                 // This node is now the file's mapper.
                 locked.guard().set_sticky(true);
                 return read(&locked).await;

@@ -233,8 +233,11 @@ impl Fs {
         }
         let only_grows_inline =
             data.is_empty() && locked.fields().has(Flag::Inline) && end <= INLINE_BYTES_MAX as u64;
-        let label = locked.fields().quota.get().filter(|_| !is_stored && !only_grows_inline);
-        let charge = self.quotas.charge(label, Amount::of_blocks(new_blocks))?;
+        let label = locked.fields().quota.get().filter(|_| !only_grows_inline);
+        let charge = match is_stored {
+            true => self.quotas.charge_stores(label, new_blocks),
+            false => self.quotas.charge(label, Amount::of_blocks(new_blocks))?,
+        };
         let mut cover = Cover::Needless;
         if new_blocks + tree_blocks > 0 {
             self.expect_room_on_disk()?;
@@ -335,7 +338,12 @@ impl Fs {
     }
 
     /// What buffering `blocks` adds to the write-back's needs: blocks for data, and at worst for the tree.
-    async fn cost_of(&self, locked: &Exclusive, tree: &Tree<'_>, blocks: Range<u64>) -> Result<(u64, u64)> {
+    pub(super) async fn cost_of(
+        &self,
+        locked: &Exclusive,
+        tree: &Tree<'_>,
+        blocks: Range<u64>,
+    ) -> Result<(u64, u64)> {
         let mappings = tree.mappings(blocks.clone()).await?;
         // With space set aside past the size, the piece at the old end is mapped by itself (see `write_out`).
         let old_end = blocks_of(0..locked.fields().size.get()).end;

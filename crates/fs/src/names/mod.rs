@@ -29,6 +29,7 @@ use crate::inode::{Exclusive, Namespace};
 use crate::{Fs, Result};
 
 pub(crate) use self::relink::Terms;
+pub(crate) use self::remove::Keeping;
 pub(crate) use entries::check_name;
 pub use make::LINKS_MAX;
 pub use moves::Place;

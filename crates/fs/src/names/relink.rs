@@ -23,6 +23,8 @@ use crate::{Error, Fs, Lock, Result};
 pub(crate) struct Terms {
     /// What a directory is to remember of it.
     pub revival: Revival,
+    /// The [`Fs::time_of_opening`], if it is moved.
+    pub opened: Time,
     /// The `mtime` that this very restore has given to the directory that gets the name. It stays, unless it has changed.
     pub dir_modified: Option<Time>,
     /// Whether the name returns to where it was, so that no limit is evaded if the file has others in another quota.
@@ -141,7 +143,7 @@ impl Edit<'_> {
             .into_iter()
             .for_each(|flag| fields.set(flag, false));
         if is_directory {
-            self.move_into(dir, time);
+            self.move_into(dir, terms.opened.max(time));
             self.fields().revive(terms.revival);
         }
         self.add_links(1 + i32::from(is_directory), time)

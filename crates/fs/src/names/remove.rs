@@ -1,5 +1,7 @@
 //! Taking a name away. A file that loses its last becomes an orphan in the same transaction.
 
+use std::time::Duration;
+
 use allmend_env::failpoint;
 use allmend_format::inode::{FileKind, Time};
 use allmend_format::quota::QuotaId;
@@ -11,8 +13,16 @@ use super::scope::Origin;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
-use crate::trash::Keeping;
 use crate::{Caller, Error, Fs, Renamed, Result, Root};
+
+/// What becomes of a name that is about to be removed.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Keeping {
+    /// The tree whose trash gets it.
+    pub tree: Option<QuotaId>,
+    /// What the next file of that name inherits.
+    pub age: Duration,
+}
 
 impl Fs {
     /// Removes `name`, which is not a directory, from `dir`. Returns the file that it stood for.

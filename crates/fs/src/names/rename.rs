@@ -13,12 +13,12 @@ use futures::future::try_join_all;
 
 use super::entries::{Target, check_name};
 use super::owner::{Asker, Call, CallId, Description, NewName, Order, TRIES_MAX};
+use super::remove::Keeping;
 use super::remove::expect_removable;
 use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
 use crate::inode::{Provisional, Shared, now};
 use crate::space::Reservation;
-use crate::trash::Keeping;
 use crate::{Caller, Error, Fs, Lock, NewFile, Rename, Renamed, Result, Root, WRITE};
 
 /// The old name and the new, each as directory and name.
@@ -287,6 +287,9 @@ impl Fs {
             keeping.age = self.age_of_vacant(to_dir, to);
         }
         self.before_leaving_name(scope.inode(moved.file), names[0], labels[0]).await;
+        let moves_directory =
+            from_dir != to_dir && [Some(moved), swapped].iter().flatten().any(|it| it.is_directory());
+        let opened = if moves_directory { self.time_of_opening().await } else { now() };
         // Programs publish by renaming what they have written, and expect never to see it empty.
         for target in [Some(moved), swapped].into_iter().flatten() {
             self.write_back(scope.inode(target.file)).await?;
@@ -310,7 +313,7 @@ impl Fs {
             edit.fields().changed = time;
             edit.inherit_age(if target == moved { keeping.age } else { self.age_of_vacant(from_dir, from) });
             if target.is_directory() {
-                edit.move_into(parent, time);
+                edit.move_into(parent, opened.max(time));
             } else if labels[0] != labels[1] {
                 edit.fields().quota = labels[usize::from(parent == to_dir)].into();
             }

@@ -25,6 +25,7 @@ use tokio::sync::Mutex;
 use super::Quotas;
 use super::book::Depth;
 use super::poll::QuotaShare;
+use super::stores::Stores;
 use crate::{Error, Result, interrupt};
 
 /// All allowances together are at most this part of a limit, unless the two floors below are more.
@@ -69,6 +70,7 @@ pub(super) struct Account {
     room: Amount,
     /// When the last poll that ended in a refusal began, and when it ended.
     refusal: Option<(Instant, Instant)>,
+    pub(super) stores: Stores,
     /// Held by whoever is raising the ceiling.
     turn: Arc<Mutex<()>>,
 }
@@ -111,6 +113,7 @@ impl Account {
             raise: None,
             room: limit,
             refusal: None,
+            stores: Stores::default(),
             turn: Arc::default(),
         }
     }
@@ -136,7 +139,7 @@ impl Account {
     }
 
     /// What may still be taken without a poll.
-    fn spare(&mut self) -> Amount {
+    pub(super) fn spare(&mut self) -> Amount {
         if self.promised.0 != Amount::ZERO && self.promised.1 <= env::now() {
             self.promised.0 = Amount::ZERO;
         }
@@ -217,6 +220,9 @@ impl Quotas {
     pub fn charge(self: &Rc<Self>, label: Option<QuotaId>, amount: Amount) -> Result<Charge> {
         let Some(label) = label.filter(|_| amount != Amount::ZERO) else { return Ok(Charge::default()) };
         let (table, mut accounts) = (self.table(), self.accounts.borrow_mut());
+        if table.version == 0 {
+            return Err(Error::NoPolicy);
+        }
         for quota in table.around(Some(label)).map(|quota| quota.id) {
             let account = accounts.get(quota).expect("every quota has an account");
             let spare = account.spare();
@@ -235,8 +241,14 @@ impl Quotas {
             let (promised, _) = &mut accounts.get(quota.id).expect("every quota has an account").promised;
             *promised = (*promised - amount).max(Amount::ZERO);
         }
-        accounts.add_uncommitted(label, amount);
-        Ok(Charge(Some((self.clone(), label, amount))))
+        drop(accounts);
+        Ok(self.overdraw(label, amount))
+    }
+
+    /// The same, with no regard for the allowance.
+    pub(super) fn overdraw(self: &Rc<Self>, label: QuotaId, amount: Amount) -> Charge {
+        self.accounts.borrow_mut().add_uncommitted(label, amount);
+        Charge(Some((self.clone(), label, amount)))
     }
 
     /// Gets this node an allowance of at least `need` in `quota`, or fails with `OverQuota`. The caller holds no lock.
@@ -248,7 +260,7 @@ impl Quotas {
         raised
     }
 
-    async fn raise_in_turn(&self, quota: QuotaId, need: Amount) -> Result<()> {
+    pub(super) async fn raise_in_turn(&self, quota: QuotaId, need: Amount) -> Result<()> {
         let came = env::now();
         let Some(turn) = self.with_account(quota, |account| account.turn.clone()) else { return Ok(()) };
         let _turn = turn.lock().await;

@@ -12,6 +12,7 @@ mod accounts;
 mod allowance;
 mod book;
 mod poll;
+mod stores;
 mod table;
 
 use std::cell::{Cell, RefCell};

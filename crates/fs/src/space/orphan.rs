@@ -23,6 +23,7 @@ use tokio::sync::{Notify, Semaphore};
 use super::Allocator;
 use super::groups::{Busy, is_stalled};
 use super::lock_waits::without_file_locks;
+use super::reprieve::Reprieves;
 use super::spared::Spared;
 use super::{Ledger, Prize};
 use crate::quota::Sweep;
@@ -57,12 +58,23 @@ pub(crate) struct Orphans {
     /// Admits the tasks that fetch the locks which a sweep did not have.
     fetches: Semaphore,
     pub spared: Spared,
+    pub reprieves: Rc<Reprieves>,
 }
 
 impl Default for Orphans {
     fn default() -> Self {
-        let (queue, listed, turn, left, nameless, in_doubt, spared) = Default::default();
-        Self { queue, listed, turn, left, nameless, in_doubt, spared, fetches: Semaphore::new(SWEEP_WIDTH) }
+        let (queue, listed, turn, left, nameless, in_doubt, spared, reprieves) = Default::default();
+        Self {
+            queue,
+            listed,
+            turn,
+            left,
+            nameless,
+            in_doubt,
+            spared,
+            reprieves,
+            fetches: Semaphore::new(SWEEP_WIDTH),
+        }
     }
 }
 
@@ -152,6 +164,8 @@ pub(crate) enum Outcome {
     InDoubt,
     /// Its notes for the trash are about to be filed.
     Unfiled,
+    /// It is not yet known whether the kernel still uses it.
+    Reprieved,
     /// Its lock was not to be had.
     Away,
 }
@@ -272,7 +286,7 @@ impl Allocator {
     fn note_outcome(&self, file: FileId, waited: Duration, outcome: Result<Outcome>) -> bool {
         let is_left = !matches!(outcome, Ok(Outcome::Done));
         // Whoever waits for its part of a quota is about to get that.
-        if !matches!(outcome, Ok(Outcome::Unfiled)) {
+        if !matches!(outcome, Ok(Outcome::Unfiled | Outcome::Reprieved)) {
             match outcome {
                 Ok(Outcome::InDoubt) if self.orphans.spared.would_yield(file) => {
                     self.quotas.left_until_hurried(file)
@@ -281,7 +295,7 @@ impl Allocator {
             }
         }
         match outcome {
-            Ok(Outcome::InDoubt | Outcome::Unfiled | Outcome::Away) => {
+            Ok(Outcome::InDoubt | Outcome::Unfiled | Outcome::Reprieved | Outcome::Away) => {
                 self.orphans.in_doubt.borrow_mut().insert(file)
             }
             _ => self.orphans.in_doubt.borrow_mut().remove(&file),
@@ -305,6 +319,7 @@ impl Allocator {
             let Some(guard) = lock().await? else { return Ok(Outcome::Away) };
             match self.files()?.work_off(file, guard).await {
                 Ok(Outcome::Progress) | Err(Error::Crowded(_)) => env::yield_now().await,
+                Ok(Outcome::Reprieved) if self.orphans.reprieves.outlast(file).await => {}
                 // Either another slot listed it too and has deleted it, or it is damaged and is left to
                 // fsck.
                 Err(Error::Stale | Error::Corrupt { .. }) => self.drop_listing(file).await?,

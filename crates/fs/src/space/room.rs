@@ -24,6 +24,8 @@ use crate::{Error, Lack, Result};
 /// Unlinked files that are still open: one user's, and everybody's. Only their users can lower these counts.
 const OPEN_ORPHANS_MAX: usize = 8;
 const ALL_OPEN_ORPHANS_MAX: usize = 18;
+/// Up to this, a user may have [`FEW_OPEN_ORPHANS`] whatever the others have.
+const FEW_OPEN_ORPHANS_MAX: usize = 19;
 /// What other orphans have for themselves, however many are open.
 const PASSING_ORPHANS_MIN: usize = 1;
 /// All orphans. Adoption can bring in more open ones than a node would list itself.
@@ -36,6 +38,9 @@ const EXTENTS_TO_BORROW_MAX: usize = 20;
 const ENTRIES_TO_BORROW_MAX: usize = 29;
 /// With more entries than this, calls are turned back.
 const ENTRIES_MAX: usize = 30;
+
+/// A number of files.
+const FEW_OPEN_ORPHANS: usize = 8;
 
 /// How long to wait when no room could be made.
 const PAUSE: Duration = Duration::from_millis(20);
@@ -69,7 +74,8 @@ impl Ledger {
     fn is_full_with(&self, orphans: usize, sweeps: &Orphans, open_for: Option<u32>) -> bool {
         let Some(uid) = open_for else { return orphans >= self.orphans_max(sweeps) };
         let room = self.share(ALL_OPEN_ORPHANS_MAX).saturating_sub(orphans);
-        self.orphans_of(uid).min(orphans) >= room.min(self.share(OPEN_ORPHANS_MAX))
+        let few = self.share(FEW_OPEN_ORPHANS_MAX).saturating_sub(orphans).min(FEW_OPEN_ORPHANS);
+        self.orphans_of(uid).min(orphans) >= room.min(self.share(OPEN_ORPHANS_MAX)).max(few)
     }
 }
 

@@ -76,14 +76,24 @@ impl Fs {
         }
     }
 
+    pub(super) fn is_first_member(&self) -> bool {
+        self.cluster.view().active().next() == Some(self.cluster.me())
+    }
+
+    /// The bins that fall to this node.
+    pub(super) async fn tended_bins(&self) -> Result<Vec<FileId>> {
+        let mut bins = self.bins().await?;
+        bins.retain(|(slot, _)| {
+            *slot == self.cluster.me().slot || self.is_first_member() && !self.is_owned(*slot)
+        });
+        Ok(bins.into_iter().map(|(_, bin)| bin).collect())
+    }
+
     /// Does one batch of the work that falls to this node. False if there was none.
     async fn expire_some(&self) -> Result<bool> {
-        let me = self.cluster.me();
-        let is_first = self.cluster.view().active().next() == Some(me);
-        let mut bins = self.bins().await?;
-        bins.retain(|(slot, _)| *slot == me.slot || is_first && !self.is_owned(*slot));
+        let (is_first, bins) = (self.is_first_member(), self.tended_bins().await?);
         let (table, mut has_expired) = (self.read_quotas().await?, false);
-        for (_, bin) in bins {
+        for bin in bins {
             has_expired |= self.expire(self.due_records(bin, &table).await?).await?;
         }
         let is_in_use = table.policies().next().is_some();

@@ -113,6 +113,7 @@ impl Fs {
     /// Answers [`Fs::settle_trash`]. The ledger must have been read.
     pub(crate) fn serve_trash(&self) {
         self.serve_clock();
+        self.serve_latest_time();
         self.serve(FILE_NOTES, async |fs, _, (): ()| {
             let Some(_turn) = fs.background_turn() else { return false };
             // A volume that has no room for the records keeps no trash.
@@ -188,7 +189,7 @@ impl Fs {
 
     /// Adds a record of `removal` to the edit of a `bin`.
     async fn record<'a>(&self, mut bin: Edit<'a>, removal: Removal) -> Result<Edit<'a>> {
-        let mut stamp = self.trash.clocks.wind(&mut bin, Stamp::at(now())).await?;
+        let mut stamp = self.trash.clocks.wind(&mut bin, Stamp::at(now().max(removal.time))).await?;
         while stamp < Stamp::MAX
             && bin.tree.first(stamp.key(removal.tree)..=stamp.key(removal.tree)).await?.is_some()
         {

@@ -16,19 +16,11 @@ use rustc_hash::FxHashMap;
 
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, age};
+use crate::names::Keeping;
 use crate::{Error, Fs, Result};
 
 /// A name that this node fills again within this time has been saved anew.
 const SAVE_GAP: Duration = Duration::from_secs(2);
-
-/// What becomes of a name that is about to be removed.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Keeping {
-    /// The tree whose trash gets it.
-    pub tree: Option<QuotaId>,
-    /// What the next file of that name inherits.
-    pub age: Duration,
-}
 
 /// The names that this node has just taken from files: how old they were, and when that was.
 #[derive(Default)]

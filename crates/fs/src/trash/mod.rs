@@ -22,6 +22,7 @@ mod expiry;
 mod filing;
 mod job;
 mod keeping;
+mod latest;
 mod note;
 mod openings;
 mod restore;
@@ -38,7 +39,6 @@ use tokio::sync::Notify;
 
 pub use self::bins::TrashPlace;
 pub use self::job::{Obstacle, TrashAction, TrashEvent, TrashItem, TrashJob, TrashQuery};
-pub(crate) use self::keeping::Keeping;
 pub use self::room::TRASH_FULL_PERCENT;
 use crate::Error;
 
@@ -51,6 +51,7 @@ pub(crate) struct Trash {
     /// Why that bin did not take the last note. Nothing that it would have to keep is removed meanwhile.
     bin_damage: RefCell<Option<Error>>,
     clocks: clocks::Clocks,
+    latest: latest::Latest,
     vacated: keeping::Vacated,
     /// The files that may have notes to be filed.
     unfiled: RefCell<Vec<FileId>>,

@@ -12,9 +12,9 @@ use allmend_format::item::DirEntry;
 use allmend_format::quota::QuotaId;
 use allmend_format::trash::{NOTES, Removal};
 
-use super::Keeping;
 use crate::inode::txn::{Edit, Fate};
 use crate::inode::{Exclusive, now};
+use crate::names::Keeping;
 use crate::{Caller, Error, Fs, Result};
 
 impl Fs {

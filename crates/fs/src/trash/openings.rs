@@ -14,7 +14,6 @@ use bytes::Bytes;
 
 use super::job::system_time;
 use super::search::Search;
-use crate::inode::now;
 use crate::inode::txn::Edit;
 use crate::{Capability, Fs, Permissions, Result, acl};
 
@@ -32,19 +31,19 @@ impl Permissions {
 
 impl Edit<'_> {
     /// Must follow any change of a directory's `old` permissions.
-    pub async fn note_opening(&mut self, old: &Permissions) -> Result<()> {
+    pub async fn note_opening(&mut self, fs: &Fs, old: &Permissions) -> Result<()> {
         self.fields().forget_revival();
         let acl = self.tree.xattr(acl::ACCESS).await?.map(Bytes::from);
         if Permissions::new(self.fields(), acl).admits_more_than(old) {
-            self.fields().opened = now();
+            self.fields().opened = fs.time_of_opening().await.max(self.fields().opened);
         }
         Ok(())
     }
 
-    /// Gives this directory a `parent`. It may have relied on the old one to keep others out.
+    /// Gives this directory a `parent`, at a [`Fs::time_of_opening`]. It may have relied on the old one to keep others out.
     pub fn move_into(&mut self, parent: FileId, time: Time) {
         if std::mem::replace(&mut self.fields().parent, parent) != parent {
-            self.fields().opened = time;
+            self.fields().opened = time.max(self.fields().opened);
             self.fields().forget_revival();
         }
     }

@@ -8,13 +8,12 @@
 
 use std::cell::Cell;
 
-use allmend_env as env;
 use allmend_format::FileId;
 use allmend_format::inode::{FileFlags, FileKind, Inode, Time};
 use allmend_format::trash::{Record, Revival};
 use allmend_locks::Mode;
 
-use super::job::{Name, Obstacle, Step, TrashAction, TrashEvent, Visit};
+use super::job::{Name, Obstacle, Step, TrashAction, TrashEvent, Visit, system_time};
 use super::search::Finds;
 use crate::admin::unless_deleted;
 use crate::inode::Exclusive;
@@ -178,7 +177,9 @@ impl Step<'_> {
                 ..Visit::default()
             },
         };
-        let stays = versions.live.filter(|live| Some(*live) != occupant && restored.is_some());
+        let stays = versions.live.filter(|live| {
+            dir.is_none_or(|it| it.dir != *live) && !matches!(event, Some(TrashEvent::Left(..)))
+        });
         visit.barred.extend(stays.map(|live| (live, Obstacle::Exists)));
         visit.events.extend(event);
         Ok(visit)
@@ -249,9 +250,11 @@ impl Step<'_> {
         let source =
             if is_move { Some(fs.last_permissions(removal.dir).await?.ok_or(Error::Denied)?) } else { None };
         let mut revival = Revival::new(removal.remover, caller.uid(), &self.signature(at.is_chosen));
+        let mut opened = Time::default();
         if at.dir != removal.dir && removal.file.is_directory() {
-            let opened = fs.last_opening(removal.file, caller.uid()).await?;
-            let ms = env::wall_clock().duration_since(opened).unwrap_or_default().as_millis();
+            let before = fs.last_opening(removal.file, caller.uid()).await?;
+            opened = fs.time_of_opening().await;
+            let ms = system_time(opened).duration_since(before).unwrap_or_default().as_millis();
             revival.unopened_ms = u32::try_from(ms).unwrap_or(u32::MAX).into();
         }
         let dir_modified = match at.restored {
@@ -266,6 +269,7 @@ impl Step<'_> {
         };
         let terms = Terms {
             revival,
+            opened,
             dir_modified,
             is_in_place: at.dir == removal.dir || query.action == TrashAction::Restore,
         };

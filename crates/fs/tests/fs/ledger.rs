@@ -370,3 +370,19 @@ fn an_open_directory_is_left_to_its_owner_and_is_kept_once_that_has_removed_it()
         keep.await;
     });
 }
+
+#[test]
+fn dozens_of_users_who_hoard_deleted_files_leave_room_for_a_few_of_anothers() {
+    on_volume(256 * MIB, async |rig| {
+        let work = rig.mount().await.run(async |fs| {
+            let mut hoards = Vec::new();
+            open_to_all(fs, fs.root()).await;
+            for uid in 7000..7030 {
+                hoards.push(hoard_as(fs, fs.root(), uid).await);
+                assert!(!hoards.last().unwrap().is_empty(), "{uid}");
+            }
+            delete_in_every_way(fs).await;
+        });
+        work.await;
+    });
+}

@@ -94,3 +94,20 @@ fn a_damaged_quota_file_costs_the_quotas_and_no_other_file() {
     });
     assert_eq!(after, None);
 }
+
+#[test]
+fn a_subtree_that_was_never_labelled_is_given_to_its_quota() {
+    let (before, after) = mended_quota(&[QuotaLabel, QuotaCount], |specimen, _| {
+        let is_top = |path: &str| {
+            path != "/"
+                && original()
+                    .iter()
+                    .any(|(it, seen)| it.starts_with(&format!("{path}/")) && seen.file.is_directory())
+        };
+        let top = original().keys().find(|path| is_top(path)).unwrap();
+        for path in original().keys().filter(|path| *path == top || path.starts_with(&format!("{top}/"))) {
+            specimen.edit_inode(path, |inode| inode.quota = None.into());
+        }
+    });
+    assert_eq!(after, Some(before));
+}

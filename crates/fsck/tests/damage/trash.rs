@@ -100,6 +100,7 @@ fn a_damaged_quota_file_and_its_repair_delete_nothing_for_good() {
         specimen.flip_bit(quota_file.block().offset() + 100);
         let fs = specimen.mount().await.unwrap();
         assert!(fs.unlink(root, b"live").await.is_err());
+        assert!(fs.make(root, b"uncounted", fifo).await.is_err());
         fs.unmount().await.unwrap();
 
         assert!(specimen.repair().await.unwrap().is_sound());

@@ -12,12 +12,12 @@ use std::time::Duration;
 
 use allmend_env::{Instant, failpoint, sleep, spawn};
 use allmend_format::inode::FileKind;
-use allmend_fs::{Attr, Error, FileId};
+use allmend_fs::{Attr, Error, FileId, Reprieve};
 use rustix::io::Errno;
 
 use super::Adapter;
 use super::handles::OpenDirectory;
-use crate::cache::inodes::Inode;
+use crate::cache::inodes::{Inode, Name};
 use crate::kernel::Purpose;
 use crate::protocol::request::Request;
 
@@ -49,6 +49,11 @@ impl Adapter {
         });
     }
 
+    /// Must live from before the removal of `name` until [`Adapter::keep_while_used`].
+    pub(super) fn reprieve(&self, name: &Name) -> Option<Reprieve> {
+        self.cache.inodes.borrow().called(name).map(|inode| self.fs.reprieve(inode.file.id))
+    }
+
     /// Keeps the file of `inode`, whose name the kernel is removing, for as long as that goes on using it.
     pub(super) fn keep_while_used(&self, inode: Option<Rc<Inode>>) {
         let Some(inode) = inode else { return };
@@ -57,10 +62,11 @@ impl Adapter {
             inode.is_private.set(true);
             inode.record.inspect(|record| record.mark_dead());
         }
+        let reprieve = self.fs.reprieve(inode.file.id);
         let (inode, fs) = (Rc::downgrade(&inode), Rc::downgrade(&self.fs));
         spawn(async move {
+            let _reprieve = reprieve;
             sleep(FORGOTTEN_WITHIN).await;
-            // Nothing else is waited for: if this node has been paused, the sweep is due too.
             let (inode, fs) = (inode.upgrade()?, fs.upgrade()?);
             // The space of an open file is due back at its last close, and a `FORGET` comes later.
             if !inode.is_forgotten() && inode.opens.get() == 0 && inode.name().is_none() {

@@ -11,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, sleep, spawn, timeout};
+use allmend_format::quota::QuotaId;
 use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -175,7 +176,18 @@ impl Adapter {
             .collect()
     }
 
-    /// The same for one inode, whose dirty pages the kernel may have been made to send.
+    /// The same before a fill that gives holes of `quota` to a mapping. It fails if stores have used that up.
+    pub(super) async fn count_stores(&self, quota: QuotaId) -> Result<(), Errno> {
+        let this = self.this.upgrade().expect("it is in use");
+        // The kernel locks no page that is being filled for this. But a write-back may wait for a lock whose recall waits for
+        // the fill. Then its blocks are counted by the next settlement.
+        if !self.may_flusher_be_held_up() {
+            _ = timeout(PAUSE, spawn(async move { this.collect_stores().await })).await;
+        }
+        self.fs.settle_stores(quota).await.map_err(errno)
+    }
+
+    /// [`Adapter::collect_stores`] for one inode, whose dirty pages the kernel may have been made to send.
     async fn take_stores(&self, inode: &Rc<Inode>, are_sent: bool) -> Result<(), Errno> {
         if !are_sent {
             // This needs no path to the mount, but every page must be read again.

@@ -103,8 +103,15 @@ impl Adapter {
             let to_modify = file.is_mapped() && !planted(Bug::PageUnderSharedLock);
             let catch_up = async |size| self.cache.catch_up(inode, size, request.header.thread).await;
             let read = self.fs.read_for_cache(&open.handle, bytes.start, length, to_modify, catch_up);
-            let (data, size) = read.await.map_err(errno)?;
+            let read = read.await;
             drop(alone);
+            if let Err(Error::NoAllowance { quota, .. }) = read {
+                drop(turn);
+                Box::pin(self.count_stores(quota)).await?;
+                turn = self.cache.turn_to_fill(inode).await;
+                continue;
+            }
+            let (data, size) = read.map_err(errno)?;
             // A truncate may count on the other inodes having no pages.
             let is_early = !is_retry && file.has_aliases() && file.resizing.try_lock().is_err();
             expect_wanted()?;

@@ -53,7 +53,7 @@ impl Fs {
         match self.read_quotas().await {
             Err(error) if error.is_damage() => {
                 tracing::error!(
-                    "quotas are neither counted nor enforced on this node, and it removes nothing that a trash might keep: {error}"
+                    "this node cannot read the quotas, so it adds nothing to their trees, and removes nothing that a trash might keep: {error}"
                 );
                 Ok(())
             }

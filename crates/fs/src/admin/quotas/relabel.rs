@@ -14,7 +14,7 @@ use allmend_env::{self as env, failpoint};
 use allmend_format::FileId;
 use allmend_format::inode::{Flag, Inode};
 use allmend_format::ledger::Entry;
-use allmend_format::quota::{Amount, Quota, QuotaId};
+use allmend_format::quota::{Amount, Quota, QuotaId, QuotaState};
 use futures::{StreamExt, stream};
 
 use crate::inode::txn::Edit;
@@ -302,6 +302,22 @@ impl Fs {
             Ok(is_marked)
         };
         Ok(unless_deleted(attempt.await)?.unwrap_or(false))
+    }
+
+    /// Whether `dir` is known to lack the label that its `parent` hands down, with no walk to give it that.
+    pub async fn is_mislabelled(&self, dir: FileId, parent: FileId) -> Result<bool> {
+        let stray_label = async || {
+            let (own, above) = (self.live_directory(dir).await?, self.live_directory(parent).await?);
+            Ok((own.parent == parent && own.quota.get() != above.handed_down()).then_some(own.quota.get()))
+        };
+        if self.quotas.table().quotas.is_empty() || unless_deleted(stray_label().await)?.flatten().is_none() {
+            return Ok(false);
+        }
+        let (table, label) = (self.read_quotas().await?, unless_deleted(stray_label().await)?.flatten());
+        let is_active = |id| table.quotas.get(&id).is_some_and(|it| it.state == QuotaState::Active);
+        Ok(label.is_some_and(|label| label.is_none_or(is_active))
+            && table.walk().is_none()
+            && self.read_quotas().await?.version == table.version)
     }
 
     /// The inode of `dir`, which must be a directory that has not been removed.

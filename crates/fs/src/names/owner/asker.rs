@@ -25,9 +25,8 @@ use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
 use crate::names::entries::Target;
 use crate::names::lookup::Find;
-use crate::names::remove::expect_removable;
+use crate::names::remove::{Keeping, expect_removable};
 use crate::space::Reservation;
-use crate::trash::Keeping;
 use crate::{Caller, Entry, Error, Fs, Lock, NewFile, Rename, Renamed, Result};
 
 /// How long files stay locked while an owner is asked about their names.

@@ -188,3 +188,26 @@ fn a_shared_directory_above_a_trash_is_kept_for_its_paths() {
         });
     }
 }
+
+#[test]
+fn the_latest_version_comes_back_whatever_the_clocks_show() {
+    allmend_env::known_bug("a-wrong-clock-restores-an-older-version", "an older version", || {
+        on_volume(256 * MIB, async |rig| {
+            let nodes = [rig.mount().await, rig.mount().await];
+            nodes[0].host.step_wall_clock(3600);
+            let top = nodes[0].run(async |fs| show(fs, WEEK).await).await;
+            for (version, node) in (0..).zip(&nodes) {
+                let save = node.run(async move |fs| {
+                    put(fs, top, "scene", &[version]).await.unwrap();
+                    fs.unlink(top, b"scene").await.unwrap();
+                });
+                save.await;
+            }
+            let undo = nodes[1].run(async move |fs| {
+                restore(fs, "show/scene").await;
+                contents(fs, find(fs, top, "scene").await.unwrap()).await
+            });
+            assert_eq!(undo.await, [1], "an older version");
+        });
+    });
+}

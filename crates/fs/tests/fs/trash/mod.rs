@@ -2,6 +2,7 @@
 
 mod crashes;
 mod keeping;
+mod model;
 mod omissions;
 mod restoring;
 mod rights;

@@ -1,5 +1,6 @@
 //! A restore gives nobody a right that he did not have.
 
+use allmend_env::known_bug;
 use allmend_fs::{Rename, WriteAt};
 
 use super::restoring::in_show;
@@ -71,5 +72,53 @@ fn an_immutable_file_gets_no_name_from_the_trash() {
         fs.set_flags_for(master, allmend_format::inode::FileFlags::IMMUTABLE, &Root).await.unwrap();
         assert_eq!(obstacles(run(fs, &Root, "show/link", TrashAction::Restore).await).len(), 1);
         assert_eq!(fs.getattr(master).await.unwrap().links, 1);
+    });
+}
+
+fn remove_and_open(skews: [i64; 2], leaves_after: Option<Duration>) {
+    for is_moved in [false, true] {
+        on_volume(256 * MIB, async move |rig| {
+            let (remover, opener) = (rig.mount().await, rig.mount().await);
+            remover.host.step_wall_clock(skews[0]);
+            opener.host.step_wall_clock(skews[1]);
+            let remove = remover.run(async |fs| {
+                let top = show(fs, WEEK).await;
+                let private = anns(fs, top, "PRIVATE", 0o700).await;
+                let bids = anns(fs, private, "BIDS", 0o755).await;
+                anns(fs, bids, "budget", 0o644).await;
+                fs.remove_for(bids, b"budget", false, &ANN).await.unwrap();
+                (top, private)
+            });
+            let (top, private) = remove.await;
+            if let Some(pause) = leaves_after {
+                sleep(pause).await;
+                rig.unmount(&remover).await;
+            }
+            let open = opener.run(async move |fs| {
+                let public = SetAttr { permissions: Some(0o755), ..SetAttr::default() };
+                match is_moved {
+                    true => _ = fs.rename(private, b"BIDS", top, b"BIDS", Rename::Replace).await.unwrap(),
+                    false => _ = fs.setattr(private, public).await.unwrap(),
+                }
+                assert_eq!(listed(fs, &ANN, "show").await.len(), 1);
+                assert!(listed(fs, &BOB, "show").await.is_empty(), "he sees it: {skews:?}");
+            });
+            open.await;
+        });
+    }
+}
+
+#[test]
+fn what_was_removed_before_an_opening_stays_secret_whatever_the_clocks_show() {
+    for skews in [[3600, 0], [0, -3600]] {
+        remove_and_open(skews, None);
+        remove_and_open(skews, Some(Duration::from_millis(100)));
+    }
+}
+
+#[test]
+fn nor_does_a_wrong_clock_show_it_whose_node_leaves_at_once() {
+    known_bug("a-wrong-clock-showed-private-files", "he sees it", || {
+        remove_and_open([3600, 0], Some(Duration::ZERO))
     });
 }

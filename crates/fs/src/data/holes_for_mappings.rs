@@ -1,0 +1,31 @@
+//! Telling the quotas which holes a mapping may store to. See `quota/stores.rs`.
+
+use std::ops::Range;
+
+use allmend_format::inode::Flag;
+use allmend_format::quota::QuotaId;
+
+use super::blocks_of;
+use crate::inode::Exclusive;
+use crate::inode::tree::Tree;
+use crate::{Fs, Result};
+
+impl Fs {
+    /// Must come before a cache that may change them gets these `bytes`.
+    pub(super) async fn hand_out_holes(&self, locked: &Exclusive, bytes: Range<u64>) -> Result<()> {
+        let (quotas, bytes) =
+            (self.quotas.limiting(locked.fields().quota.get()), bytes.start..bytes.end.min(locked.size()));
+        let is_inline = locked.fields().has(Flag::Inline) && bytes.end <= locked.fields().size.get();
+        if quotas.is_empty() || bytes.is_empty() || is_inline {
+            return Ok(());
+        }
+        let (holes, _) = self.cost_of(locked, &Tree::of(self, locked), blocks_of(bytes)).await?;
+        self.quotas.hand_out_holes(&quotas, holes)
+    }
+
+    /// For a caller to whom [`Fs::read_for_cache`] has said `NoAllowance` in `quota`, and who has written back its dirty pages
+    /// since. It may then try again.
+    pub async fn settle_stores(&self, quota: QuotaId) -> Result<()> {
+        self.quotas.settle(quota).await
+    }
+}

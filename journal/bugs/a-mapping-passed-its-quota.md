@@ -1,0 +1,15 @@
+# A mapping passed its quota without bound
+
+**Found by** a review. Any user filled a sparse file through a shared mapping, and no limit stopped him.
+
+**Cause.** FUSE tells of a store only at its write-back. The first build refused that, which lost stores, and the second let all pass.
+
+**Fix.** The node refuses the *fill* of a hole, so the program gets `SIGBUS` before its store, as on ext4. It counts the holes that it gives to mappings, has the kernel send its dirty pages when those could have used up the allowance, and refuses only once stores have really passed the limit.
+
+To charge each hole as it is filled would be exact. It was not built: a fill does not say whether it is for a load, so to read a large sparse file would have ended in `SIGBUS`, and given `EDQUOT` to others.
+
+**Cost.** Under a limit of space, a fault on a hole looks at the file's map, and waits for a write-back once for each allowance. That was not measured. A program that maps a file for writing can get `SIGBUS` from a load of a hole while stores have overdrawn its tree.
+
+**What is left.** Holes that a program has loaded, and that are still in its node's memory, can be stored to.
+
+**Test.** `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`
