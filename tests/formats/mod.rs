@@ -99,7 +99,7 @@ fn lun(farm: &Farm) -> String {
     format!("{}/iqn.2026-01.org.allmend:disk/0", farm.url())
 }
 
-fn set_fault(farm: &Farm, fault: &str) {
+pub fn set_fault(farm: &Farm, fault: &str) {
     farm.must(["disk", "faults", "--dir", farm.dir().join("disk").to_str().unwrap(), fault]);
 }
 

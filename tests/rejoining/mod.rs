@@ -7,6 +7,7 @@ mod ends;
 mod jobs;
 mod losses;
 mod names;
+mod obstacles;
 mod quotas;
 pub mod rig;
 mod supervisor;

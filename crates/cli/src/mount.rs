@@ -212,7 +212,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         allmend_env::critical_path::enable();
     }
     allmend_env::block_on(async {
-        let care = Care { confirm_within: args.confirm_within, is_exported: args.export };
+        // With no time at all, the rounds of confirming would leave none for the work that they wait for.
+        let confirm_within = args.confirm_within.max(Duration::from_micros(100));
+        let care = Care { confirm_within, is_exported: args.export };
         let link = if args.rejoin { Some(Rc::new(Link::open(care).await?)) } else { None };
         match link.clone().zip(link.as_ref().and_then(|link| link.volume())) {
             Some((link, volume)) => args.succeed(link, volume).await,

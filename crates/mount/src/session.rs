@@ -38,6 +38,8 @@ const DROPPING_MAX: Duration = Duration::from_secs(30);
 /// How long a node that is to be succeeded waits for the last call of its gate. It then ends as in a crash.
 const SHUTTING_MAX: Duration = Duration::from_secs(2);
 
+const WATCHDOG_POLL: Duration = Duration::from_millis(100);
+
 const READAHEAD_BYTES: usize = 4 << 20;
 
 /// A mounted file system.
@@ -194,6 +196,19 @@ impl Session {
         // It runs on while the node leaves, since a drop of pages must not be cut short.
         let saver = adapter.clone();
         let saver = spawn(async move { saver.keep_saving_stores().await });
+        let keep_watchdog = || match watchdog.as_ref().zip(link.as_ref()) {
+            Some((it, link)) => {
+                it.keep_alive(device.as_fd(), &device.board, adapter.fs().cluster(), link.relief())
+            }
+            None => Ok(()),
+        };
+        let watch_watchdog = async {
+            while link.is_some() {
+                _ = keep_watchdog();
+                allmend_env::sleep(WATCHDOG_POLL).await;
+            }
+            std::future::pending().await
+        };
         let mut has_handed_over = false;
         let leave = async {
             let mut quit = pin!(quit);
@@ -204,6 +219,10 @@ impl Session {
                     () = &mut quit => break,
                     Some(link) = async { link.as_ref()?.asked_to_hand_over().await; link.as_ref() } => link,
                 };
+                if let Err(error) = keep_watchdog() {
+                    link.refuse(format!("the node's watchdog has ended, and no other can start: {error}"));
+                    continue;
+                }
                 match adapter.hand_over().await {
                     Ok(()) => {
                         has_handed_over = true;
@@ -262,6 +281,7 @@ impl Session {
                 Some(exit) => Ending::Succeeded(exit, reason.to_string()),
                 None => Ending::Stopped(reason.to_string()),
             },
+            never = watch_watchdog => never,
             never = adapter.drop_pages_without_lease() => never,
             never = let_reads_through(watchdog.as_ref(), &device, adapter.fs(), is_inherited) => never,
             left = leave => left.unwrap_or_else(|error| Ending::Stopped(error.to_string())),

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use allmend_cluster::wait_for_peers;
 use allmend_env::net::Listener;
-use allmend_env::{block_on, sleep};
+use allmend_env::{block_on, sleep, timeout};
 use allmend_format::{Superblock, VolumeId};
-use allmend_fs::{Fs, VolumeError};
+use allmend_fs::{Config, Fs, VolumeError};
 use allmend_iscsi::Disk;
 use allmend_mount::{Exit, Heir, Link, Session, Supervisor, exit_after};
 use anyhow::{Context, Result, anyhow, ensure};
@@ -19,6 +19,9 @@ use crate::process::{QuitSignals, complain, quit_signal};
 
 /// The pause between two tries to reach the disk.
 const RETRY: Duration = Duration::from_millis(100);
+
+/// How long the last node's ports may take to close. Programs wait meanwhile, and their locks are kept only for so long.
+const PORTS_MAX: Duration = Duration::from_secs(2);
 
 impl Args {
     pub(super) fn supervise(&self) -> Result<ExitCode> {
@@ -91,17 +94,18 @@ impl Args {
         let heir = Heir::take(link, &options).await?;
         let join = async {
             allmend_env::failpoint("mount.heir.before_join").await;
-            let disk = match reached {
-                Some(disk) => disk,
-                None => {
-                    let (disk, superblock) = self.await_disk().await;
-                    self.expect_same(&superblock, volume)?;
-                    wait_for_peers(&disk, &superblock, &config.cluster).await?;
-                    disk
+            let mut has_said = false;
+            loop {
+                match self.join(reached.take(), volume, &config).await {
+                    Err(error) if may_pass(&error, link) => {
+                        if !std::mem::replace(&mut has_said, true) {
+                            tracing::warn!("calls on {} wait: {error:#}", self.dir.display());
+                        }
+                    }
+                    outcome => return outcome,
                 }
-            };
-            wait_for_ports(self.listen.into_iter().chain(self.metrics), None).await?;
-            Fs::mount(disk, config).await.with_context(|| format!("cannot join {} again", self.disk.url))
+                sleep(10 * RETRY).await;
+            }
         };
         let interrupted = || anyhow!("interrupted before a node had taken the mount over");
         let fs = tokio::select! {
@@ -115,6 +119,21 @@ impl Args {
             session = Session::take_over(fs.clone(), heir, &options, link.clone()) => Ok(Some((fs, session?))),
             () = quit => Err(interrupted()),
         }
+    }
+
+    /// One try, through the disk that has been `reached` or else a new session.
+    async fn join(&self, reached: Option<Disk>, volume: VolumeId, config: &Config) -> Result<Rc<Fs>> {
+        let disk = match reached {
+            Some(disk) => disk,
+            None => {
+                let (disk, superblock) = self.await_disk().await;
+                self.expect_same(&superblock, volume)?;
+                wait_for_peers(&disk, &superblock, &config.cluster).await?;
+                disk
+            }
+        };
+        _ = timeout(PORTS_MAX, wait_for_ports(self.listen.into_iter().chain(self.metrics), None)).await;
+        Fs::mount(disk, config.clone()).await.with_context(|| format!("cannot join {} again", self.disk.url))
     }
 
     async fn reach_disk(&self) -> Result<(Disk, Superblock)> {
@@ -145,6 +164,16 @@ impl Args {
         let (url, found) = (&self.disk.url, superblock.volume);
         ensure!(found == mounted, "{url} holds volume {found}, but the mount is of volume {mounted}");
         Ok(superblock.features.check_writable()?)
+    }
+}
+
+/// Whether a join that has failed with this `error` may succeed later. The address of an upgrade may be a new one, and wrong.
+fn may_pass(error: &anyhow::Error, link: &Link) -> bool {
+    use allmend_cluster::Error::{Exclusive, Listen, NoFreeSlot};
+    match error.downcast_ref() {
+        Some(VolumeError::Cluster(Exclusive | NoFreeSlot(_))) => true,
+        Some(VolumeError::Cluster(Listen { .. })) => !link.is_upgrade(),
+        _ => false,
     }
 }
 

@@ -66,6 +66,8 @@ pub enum Field {
     EndsStay,
     /// How many of the watchdog's children may be hiding one.
     Hiders,
+    /// The server in the high half, and its watchdog in the low.
+    Watchdog,
 }
 
 /// The header, which any thread or forked process may use.

@@ -12,12 +12,15 @@ use std::rc::Rc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
+use allmend_cluster::Timing;
 use allmend_env::{Instant, now, sleep, sleep_until, spawn};
 use allmend_fs::FileId;
 use allmend_fuse::protocol::abi::Opcode;
 use allmend_fuse::protocol::request::Request;
 use allmend_fuse::tables::{Field, Note, Tables};
-use allmend_fuse::{Features, Kernel, Reply, handshake, note_dismissal, reply_for_any_inode};
+use allmend_fuse::{
+    Features, Kernel, Notification, Reply, handshake, note_dismissal, open_inodes, reply_for_any_inode,
+};
 use bytes::Bytes;
 use rustix::io::Errno;
 
@@ -65,7 +68,12 @@ impl Heir {
     pub async fn take(link: &Link, options: &Options) -> io::Result<Self> {
         let (mounted, header) = (link.mounted.as_ref().ok_or(io::ErrorKind::NotFound)?, link.header);
         let (predecessor, began) = (header.get(Field::Reader) as u32, now());
-        while header.get(Field::Ended) != header.get(Field::Server) || !processes::has_ended(predecessor) {
+        let is_watched = || header.get(Field::Ended) == header.get(Field::Server);
+        let has_no_watchdog = || {
+            let word = header.get(Field::Watchdog);
+            word >> 32 == header.get(Field::Server) && processes::has_ended(word as u32)
+        };
+        while !(processes::has_ended(predecessor) && (is_watched() || has_no_watchdog())) {
             if began.elapsed() > WATCHDOG_MAX {
                 return Err(io::Error::other(
                     "the last node's watchdog has not kept the kernel from old data",
@@ -96,8 +104,22 @@ impl Heir {
             kernel_resends: kernel_resends(&mounted.first_request, options),
             held: Rc::default(),
         };
+        if has_no_watchdog() {
+            heir.stand_in_for_watchdog();
+        }
         heir.take_requests_back();
         Ok(heir)
+    }
+
+    /// Nobody can say that the pages went in time, so the takeover bars whoever has mapped a file that has changed.
+    fn stand_in_for_watchdog(&self) {
+        tracing::warn!("the last node's watchdog has ended too");
+        // No directory's owner acts on a call for as long as that.
+        self.tables.header.set(Field::CallersKeptUntil, (now() + Timing::LEASE).as_nanos());
+        self.gate.iter().for_each(Gate::shut);
+        for inode in open_inodes(&self.tables) {
+            drop(self.device.notify(Notification::DropPages(inode, 0..u64::MAX)));
+        }
     }
 
     /// Gets hold of the requests that earlier nodes had read.

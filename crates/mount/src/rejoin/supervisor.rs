@@ -12,9 +12,11 @@
 #![allow(unsafe_code)]
 
 use std::cell::Cell;
+use std::ffi::OsStr;
 use std::future::pending;
 use std::io;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::{CommandExt, ExitStatusExt};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -172,7 +174,7 @@ impl Supervisor {
             watchdogs_line,
             mounted: None,
             listener: None,
-            installed: std::env::current_exe()?,
+            installed: installed_program()?,
             unreaped: Vec::new(),
             is_quitting: Cell::new(false),
         })
@@ -423,6 +425,16 @@ fn refusal(answer: Option<Received>) -> io::Error {
     match answer {
         Some((Message::Refused(reason), _)) => io::Error::other(reason),
         _ => io::Error::other("its supervisor did not answer"),
+    }
+}
+
+/// The path by which this program was started. Its symbolic links are not resolved, since an upgrade may switch one.
+fn installed_program() -> io::Result<PathBuf> {
+    let given = std::path::absolute(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()))?;
+    if given.starts_with("/proc") || given.starts_with("/dev/fd") {
+        std::env::current_exe()
+    } else {
+        Ok(given)
     }
 }
 

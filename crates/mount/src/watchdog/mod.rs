@@ -31,6 +31,7 @@ mod process;
 mod relief;
 mod sweep;
 
+use std::cell::Cell;
 use std::io;
 use std::net::TcpListener;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -39,8 +40,9 @@ use std::rc::Rc;
 use allmend_cluster::{Cluster, Timing};
 use allmend_env::{now, random};
 use allmend_format::slot::WatchdogContact;
+use allmend_fuse::tables::Field;
 use rustix::io::Errno;
-use rustix::process::{Pid, WaitOptions};
+use rustix::process::{Pid, WaitId, WaitIdOptions, WaitOptions};
 
 use crate::Options;
 use crate::device::board::Board;
@@ -53,8 +55,11 @@ pub use crate::watchdog::relief::Relief;
 /// The second process. Dropping it has it do what it does when the node dies, and waits for that.
 pub struct Watchdog {
     abort: OwnedFd,
-    process: Pid,
+    /// Set from the start on.
+    process: Cell<Option<Pid>>,
     pub gate: Option<Gate>,
+    unmount_waits: bool,
+    oldest_kernel: bool,
 }
 
 impl Watchdog {
@@ -81,6 +86,40 @@ impl Watchdog {
                 _ = rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL);
             }
         });
+        let (unmount_waits, oldest_kernel) = (connection.major != 0, options.oldest_kernel);
+        let watchdog = Self { abort, process: Cell::new(None), gate, unmount_waits, oldest_kernel };
+        watchdog.fork(device, board, cluster, relief)?;
+        Ok(watchdog)
+    }
+
+    /// For a node that serves a mount which is to outlive it. Starts another process if the last has been killed.
+    pub fn keep_alive(
+        &self,
+        device: BorrowedFd<'_>,
+        board: &Board,
+        cluster: &Cluster,
+        relief: Relief<'_>,
+    ) -> io::Result<()> {
+        let process = || self.process.get().expect("it has been started");
+        let (last, look) = (process(), WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT);
+        if rustix::process::waitid(WaitId::Pid(last), look)?.is_some() {
+            self.fork(device, board, cluster, Some(relief))?;
+            tracing::warn!("this node's watchdog had ended, and another has been started");
+            _ = rustix::process::waitpid(Some(last), WaitOptions::empty());
+        }
+        relief
+            .header
+            .set(Field::Watchdog, u64::from(std::process::id()) << 32 | process().as_raw_pid() as u64);
+        Ok(())
+    }
+
+    fn fork(
+        &self,
+        device: BorrowedFd<'_>,
+        board: &Board,
+        cluster: &Cluster,
+        relief: Option<Relief<'_>>,
+    ) -> io::Result<()> {
         let listener = listen(cluster).inspect_err(|error| {
             tracing::warn!(
                 "if this node dies with many pages, changes to their files may wait for 20 s: {error}"
@@ -91,41 +130,42 @@ impl Watchdog {
             node: rustix::process::getpid().as_raw_nonzero().get(),
             notices: board.notices(),
             kernel: Messenger(device),
-            abort: abort.as_fd(),
-            unmount_waits: connection.major != 0,
-            gate: gate.as_ref().into(),
+            abort: self.abort.as_fd(),
+            unmount_waits: self.unmount_waits,
+            gate: self.gate.as_ref().into(),
             listener: listener.as_ref().ok().map(|(listener, contact)| (listener, contact.token)),
             has_answered: false.into(),
-            oldest_kernel: options.oldest_kernel,
+            oldest_kernel: self.oldest_kernel,
             relief,
             lost_at: None.into(),
             punctuality: Default::default(),
         };
         // SAFETY: the child makes only async-signal-safe calls and never returns.
-        let watchdog = match unsafe { libc::fork() } {
+        match unsafe { libc::fork() } {
             0 => watch.run(ready.as_raw_fd()),
             -1 => return Err(io::Error::last_os_error()),
-            child => Self { abort, process: Pid::from_raw(child).expect("a child's pid is positive"), gate },
-        };
+            child => self.process.set(Pid::from_raw(child)),
+        }
         board.is_watched.set(true);
         listener.iter().for_each(|(_, contact)| cluster.set_watchdog(*contact));
         // Until it has closed its copies, the sockets would outlive a kill of this process.
         drop(ready);
         io::copy(&mut heard, &mut io::sink())?;
-        Ok(watchdog)
+        Ok(())
     }
 }
 
 impl Drop for Watchdog {
     fn drop(&mut self) {
+        let Some(process) = self.process.get() else { return };
         // The reads that it holds up go on only when both processes have closed it.
         self.gate = None;
         // SAFETY: plain system calls, on a child that has not been reaped.
         unsafe {
-            libc::kill(self.process.as_raw_pid(), process::has_ended());
-            libc::kill(self.process.as_raw_pid(), libc::SIGCONT);
+            libc::kill(process.as_raw_pid(), process::has_ended());
+            libc::kill(process.as_raw_pid(), libc::SIGCONT);
         }
-        while rustix::process::waitpid(Some(self.process), WaitOptions::empty()).err() == Some(Errno::INTR) {}
+        while rustix::process::waitpid(Some(process), WaitOptions::empty()).err() == Some(Errno::INTR) {}
         // It may have been killed.
         let _ = rustix::io::write(&self.abort, b"1");
     }

@@ -119,6 +119,11 @@ impl Descriptor {
     }
 }
 
+/// The inodes that the kernel has open.
+pub fn open_inodes(tables: &crate::tables::Tables) -> rustc_hash::FxHashSet<NodeId> {
+    tables.handles.records().map(|record| Descriptor(record).inode()).collect()
+}
+
 impl Succession {
     pub(super) fn descriptor_refuses(&self, handle: u64, kind: Kind, thread: u32) -> bool {
         self.descriptors.borrow().get(&handle).is_some_and(|it| {

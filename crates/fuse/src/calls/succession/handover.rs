@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Crowd, Instant, failpoint, now, sleep, spawn, timeout};
-use allmend_fs::{Bequest, EXECUTE, TRUST_TIME};
+use allmend_fs::{Bequest, TRUST_TIME};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
@@ -20,9 +20,8 @@ use super::descriptors::Descriptor;
 use super::takeover::AT_ONCE;
 use super::{Phase, Succession};
 use crate::cache::inodes::Inode;
-use crate::cache::to_wire;
 use crate::calls::Adapter;
-use crate::calls::handles::{OpenFile, rights_for};
+use crate::calls::handles::OpenFile;
 use crate::tables::{Field, Note};
 
 /// How long each try may keep programs waiting. A call under way may need one that waits, and then gets it between two tries.
@@ -44,6 +43,11 @@ impl Adapter {
         let succession = self.succession();
         let mut obstacle = "";
         for patience in TRIES {
+            if succession.tables.header.get(Field::IsIncomplete) != 0 {
+                return Err(
+                    "the kernel has had more than the tables can hold, so only an unmount will do".into()
+                );
+            }
             succession.enter(Phase::HandingOver);
             self.offers.withdraw_all();
             let end = now() + patience;
@@ -98,13 +102,8 @@ impl Adapter {
         _ = spawn(async move { this.expect_no_lost_copies().await }).await;
         let fs = self.fs.clone();
         spawn(async move { fs.sync().await }).await?;
-        for (number, file) in self.open_by_number(succession) {
-            // Nobody can have written to a running program so far.
-            if rights_for(file.flags) == EXECUTE
-                && let Ok(attr) = self.fs.getattr(file.handle.file()).await
-            {
-                succession.descriptors.borrow().get(&number).inspect(|it| it.set_modified(&to_wire(&attr)));
-            }
+        for number in self.open_by_number(succession).into_keys() {
+            self.note_time_of_program(number).await;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@
 //! - `descriptors` keeps the table of what is open.
 //! - `directories` makes up for the moves that no node has heard of.
 //! - `dismissed` makes up for the calls that were failed while no node served.
+//! - `programs` keeps what tells whether a running program was written to.
 //! - `verdict` finds who has lost what.
 //! - `takeover` is a successor's first work, and `handover` the last work of a node that is upgraded.
 
@@ -19,6 +20,7 @@ mod descriptors;
 mod directories;
 mod dismissed;
 mod handover;
+mod programs;
 mod risks;
 mod takeover;
 mod verdict;
@@ -35,6 +37,7 @@ use tokio::sync::Notify;
 
 pub use self::admission::RESENT;
 use self::descriptors::Descriptor;
+pub use self::descriptors::open_inodes;
 pub use self::dismissed::note_dismissal;
 use self::risks::Risks;
 use super::Adapter;

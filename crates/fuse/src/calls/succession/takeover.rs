@@ -13,7 +13,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, sleep_until, spawn, timeout};
+use allmend_env::{Instant, failpoint, sleep, sleep_until, spawn, timeout};
 use allmend_fs::{EXECUTE, Error};
 use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -38,6 +38,13 @@ pub(super) const AT_ONCE: usize = 64;
 const FOLLOWING_MAX: Duration = Duration::from_millis(500);
 
 const STALE: &str = "may have loaded old bytes from a mapping";
+
+const REOPENING_PAUSE: Duration = Duration::from_millis(200);
+
+/// Whether a file that could not be opened for this `error` may yet be.
+fn may_pass(error: &Error) -> bool {
+    !matches!(error, Error::Stale | Error::Corrupt { .. } | Error::Stopped)
+}
 
 impl Adapter {
     /// Reads what the kernel has, so that requests can find it.
@@ -158,12 +165,42 @@ impl Adapter {
             let loss = match loss {
                 Ok(None) => continue,
                 Ok(loss) => loss,
+                Err(error) if may_pass(&error) && (!had_pages || went_in_time(id)) => {
+                    tracing::warn!("calls on an open file fail until it can be opened again: {error}");
+                    spawn(self.this.upgrade().expect("it is in use").reopen_later(id));
+                    continue;
+                }
                 // It has been freed, or is damaged. Each call on it fails, which is no silent loss.
                 Err(_) => (had_pages && !went_in_time(id)).then_some(STALE),
             };
             verdict.lose_inode(id, &open[&id], loss);
         }
         Ok(())
+    }
+
+    /// Keeps trying a file that could not be read at the takeover, for as long as the kernel has it open.
+    async fn reopen_later(self: Rc<Self>, id: NodeId) {
+        let succession = self.succession();
+        let is_missing = |it: &&Descriptor| it.inode() == id && self.handle(it.handle()).is_err();
+        loop {
+            succession.until(|| succession.phase.get() == Phase::Serving).await;
+            let missing = succession.descriptors.borrow().values().find(is_missing).copied();
+            let (Some(descriptor), Ok(inode), true) = (missing, self.inode(id), self.is_serving()) else {
+                return;
+            };
+            let number = descriptor.handle();
+            match self.reopen(&inode, &[descriptor]).await {
+                Ok(_) if succession.inode_of(number).is_none() => _ = self.handles.close(number),
+                Ok(_) => self.renew_attributes(&inode).await,
+                Err(error) if may_pass(&error) => sleep(REOPENING_PAUSE).await,
+                Err(_) => return,
+            }
+        }
+    }
+
+    /// Whether the kernel has a descriptor of this `number`, which this node may have yet to open.
+    pub(in crate::calls) fn has_record_of(&self, number: u64) -> bool {
+        self.succession.get().is_some_and(|it| it.inode_of(number).is_some())
     }
 
     /// Gives `inode` its `descriptors` back. Returns the file's attributes, unless it is a directory.
@@ -203,9 +240,12 @@ impl Adapter {
     async fn renew(&self, inode: &Rc<Inode>) {
         self.cache.drop_pages(&inode.file, WHOLE_FILE, |other| other.id == inode.id).await;
         inode.record.inspect(|record| record.set_pages(None));
-        if inode.opens.get() == 0 || inode.file.id.is_directory() {
-            return;
+        if inode.opens.get() > 0 && !inode.file.id.is_directory() {
+            self.renew_attributes(inode).await;
         }
+    }
+
+    async fn renew_attributes(&self, inode: &Rc<Inode>) {
         let Ok(attr) = self.fs.getattr(inode.file.id).await else { return };
         if inode.writers.get() > 0 && attr.permissions & 0o111 != 0 {
             // Whoever takes this lock to run the program then learns that it has a writer here.
