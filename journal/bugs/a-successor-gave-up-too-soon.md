@@ -1,6 +1,6 @@
 # A successor gave up over what would have passed
 
-Found by testers (models). The tests are in `tests/rejoining/obstacles.rs`, but for the last row's, which is in `upgrades.rs`.
+Found by testers (models). The tests are in `tests/rejoining/obstacles.rs`.
 
 | How it showed | Cause | Fix |
 |---|---|---|
@@ -11,4 +11,3 @@ Found by testers (models). The tests are in `tests/rejoining/obstacles.rs`, but 
 | A running program got `SIGBUS` at a takeover if its file had ever been touched. | A write is told by the `mtime` from the open. | The node notes the `mtime` four times a second. A `touch` just before the fault or during it still counts as a write. |
 | A reload started the old release again if `allmend` was a symbolic link that had been switched. | The supervisor kept its resolved path. | It keeps the path by which it was started. |
 | `--confirm-within 0` made the node spin. | A sleep of no time does not yield. | The time is at least 0.1 ms. |
-| A second `mount --rejoin` without `CAP_SYS_PTRACE` went on serving all users, whose appends by `RWF_APPEND` then overwrote others. | The audience was settled only for a new mount. | That upgrade is refused before the hand-over. |

@@ -97,3 +97,22 @@ for at in 0, 1: attempt(at, lambda: fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_N
         rig.finish();
     }
 }
+
+#[test]
+fn a_signal_ends_a_wait_for_a_lock_though_it_came_before_the_call_was_admitted() {
+    let rig = Rig::new(&[]);
+    rig.put("file", "bytes");
+    let take = "fcntl.flock(fd, fcntl.LOCK_EX)";
+    let holder = rig.job(&format!("fd = os.open('file', os.O_RDONLY); {take}; pause()"));
+    let waiter = rig.job(&format!("fd = os.open('file', os.O_RDONLY); pause(); {take}"));
+    rig.set_failpoints("fuse.lock.admitted hold");
+    waiter.go("half");
+    rig.node(0).wait_for_failpoint("fuse.lock.admitted");
+    let interrupts = rig.node(0).counter("/fuse/calls/interrupt");
+    waiter.signal(Signal::KILL);
+    wait_until("the signal", || rig.node(0).counter("/fuse/calls/interrupt") > interrupts);
+    rig.set_failpoints("");
+    assert!(!waiter.wait().success());
+    holder.expect(&[]);
+    rig.finish();
+}

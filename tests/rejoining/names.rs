@@ -21,3 +21,16 @@ fn no_trusted_name_or_absence_outlives_its_node() {
         rig.finish();
     }
 }
+
+#[test]
+fn a_socket_and_a_fifo_can_be_reached_by_all_their_names_after_an_upgrade() {
+    let rig = Rig::new(&[]);
+    let job = rig.job(
+        "import socket; server = socket.socket(socket.AF_UNIX); server.bind('socket'); server.listen(9)
+os.mkfifo('fifo'); os.open('fifo', os.O_RDONLY | os.O_NONBLOCK); os.link('socket', 'socket2'); os.link('fifo', 'fifo2'); pause()
+for end in '', '2': attempt('reach', lambda: socket.socket(socket.AF_UNIX).connect('socket' + end) or os.close(os.open('fifo' + end, os.O_WRONLY | os.O_NONBLOCK)))",
+    );
+    rig.upgrade();
+    job.expect(&["reach: None"; 2]);
+    rig.finish();
+}

@@ -21,3 +21,23 @@ fn a_paused_node_holds_up_a_file_that_it_has_written_for_well_under_the_usual_pa
     wait_for("its successor", || fs::write(rig.path(0, "next"), "").ok());
     rig.finish();
 }
+
+#[test]
+fn a_short_pause_costs_no_job_its_lock_its_stores_or_its_writes() {
+    for script in [
+        "fcntl.flock(os.open('file', os.O_RDONLY), fcntl.LOCK_EX); pause()",
+        "pages = mmap.mmap(os.open('file', os.O_RDWR), 0); pages[0] = 66; pause(); pages.flush()",
+        "fd = os.open('file', os.O_WRONLY); began = time.time()
+while time.time() < began + 0.5: os.write(fd, b'.')
+say('at half')
+while not os.path.exists(f'{GO}.half'): os.write(fd, b'.')",
+    ] {
+        let rig = Rig::new(&[]);
+        rig.put("file", "bytes");
+        let job = rig.job(&format!("{script}\nsay(put('done'))"));
+        rig.end_node(super::rig::Fault::Pause, || std::thread::sleep(Duration::from_secs(1)));
+        job.expect(&["done"]);
+        assert_eq!(rig.fences(), 0);
+        rig.finish();
+    }
+}

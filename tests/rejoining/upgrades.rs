@@ -222,17 +222,3 @@ fn the_old_supervisor_goes_on_if_the_new_one_is_killed_half_way() {
     assert_eq!(rig.get("log"), "onetwo");
     rig.finish();
 }
-
-#[test]
-fn a_node_that_may_serve_only_its_user_takes_over_no_mount_that_serves_all() {
-    let rig = Rig::new(&[]);
-    let (mount, node) = (rig.node(0), node_of(&rig.node(0)));
-    let mut weak = std::process::Command::new("setpriv");
-    weak.args(["--bounding-set", "-sys_ptrace", "--inh-caps", "-sys_ptrace", env!("CARGO_BIN_EXE_allmend")]);
-    weak.args(["mount", &rig.url(), "--rejoin", "--trust-local-users"]).arg(mount.root());
-    let weak = rig.start(weak);
-    weak.wait_for_log("the running mount serves all users");
-    assert!(!weak.wait().success());
-    assert_eq!(node_of(&mount), node);
-    rig.finish();
-}

@@ -33,6 +33,9 @@ pub(super) const PUTTING_OFF_MAX: Duration = Duration::from_secs(10);
 /// then, the old node's watchdog has hidden the ends.
 const EXTENDER_WAIT_MAX: Duration = Duration::from_secs(5);
 
+/// More files and locks than this may keep a trustee's thread for as long as an early fence takes.
+const LARGE_ESTATE: usize = 10_000;
+
 /// How many locks are asked for at once.
 pub(super) const PINNING_WIDTH: usize = 256;
 
@@ -150,6 +153,8 @@ impl Fs {
     }
 
     async fn take_in_trust(&self, from: NodeId, estate: Estate) -> bool {
+        let size = estate.open.len() + estate.locked.iter().map(|it| it.claims.len()).sum::<usize>();
+        let patience = if size > LARGE_ESTATE { Some(self.cluster.ask_for_patience().await) } else { None };
         let trusts = &self.advisory.trusts;
         let is_welcome = match trusts.accepting.get() {
             Accepting::Anyones => true,
@@ -175,6 +180,7 @@ impl Fs {
         trust.pins.replace(Some(pins));
         let fs = self.this.clone();
         spawn(async move {
+            let _patience = patience;
             sleep(TRUST_TIME).await;
             if fs.upgrade().is_some_and(|fs| fs.advisory.end_trust(id)) {
                 reached("locks in trust expired");

@@ -215,6 +215,8 @@ pub struct Inodes {
     pub ids: Ids,
     /// The last rank, which is also the last id where those are counted.
     last_id: u64,
+    /// The last rank of those that an earlier process has given the kernel.
+    last_restored: u64,
     tables: Option<Rc<Tables>>,
 }
 
@@ -292,6 +294,23 @@ impl Inodes {
         }
     }
 
+    /// The same for a FIFO or a socket that was restored. Its pipe or listener belongs to that very inode, of whose names a
+    /// record keeps only one.
+    pub fn name_restored(&mut self, name: &Name, file: FileId) {
+        let is_endpoint = |inode: &Rc<Inode>| {
+            inode.rank <= self.last_restored
+                && matches!(inode.attributes.told().mode & libc::S_IFMT, libc::S_IFIFO | libc::S_IFSOCK)
+                && !inode.is_private.get()
+        };
+        let oldest = |file: &Rc<File>| file.inodes.borrow().values().next()?.upgrade();
+        if self.last_restored != 0
+            && let Some(inode) = self.files.get(&file).and_then(oldest).filter(is_endpoint)
+            && self.find(name, file).is_none()
+        {
+            self.displace(name.clone(), inode);
+        }
+    }
+
     /// Makes an inode for a reply, which is counted. It has no name yet.
     pub fn add(&mut self, file: FileId, attributes: Attributes) -> Rc<Inode> {
         let id = match self.ids.are_counted() {
@@ -333,6 +352,7 @@ impl Inodes {
 
     /// Makes an inode that an earlier process has given the kernel. It has no name yet.
     pub(super) fn restore(&mut self, record: InodeRecord, attributes: Attributes) -> Rc<Inode> {
+        self.last_restored = self.last_id + 1;
         self.insert(record.id(), record.file(), attributes, Some(record))
     }
 

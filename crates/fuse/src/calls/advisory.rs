@@ -117,7 +117,14 @@ impl Adapter {
         let take = async {
             if opcode == Opcode::Setlkw {
                 let wait = self.fs.lock(&open.handle, &claim);
-                return self.lock_waits.run(request.header.unique, save, wait).await;
+                let prepare = async {
+                    // It may have had to wait for the disk first.
+                    if self.interrupts.was_signalled(request) {
+                        self.lock_waits.interrupt(request.header.unique);
+                    }
+                    save.await
+                };
+                return self.lock_waits.run(request.header.unique, prepare, wait).await;
             }
             save.await?;
             self.fs.try_lock(&open.handle, &claim).await.map_err(errno)?.then_some(()).ok_or(Errno::AGAIN)

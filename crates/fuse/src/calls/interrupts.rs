@@ -71,6 +71,7 @@ pub struct Waiting {
     deadline: Cell<Option<Instant>>,
     pub interrupt: Interrupt,
     signalled: Notify,
+    was_signalled: Cell<bool>,
     is_abandoned: Cell<bool>,
 }
 
@@ -94,6 +95,7 @@ impl Waiting {
             deadline,
             interrupt,
             signalled,
+            was_signalled: Cell::new(false),
             is_abandoned,
         }
     }
@@ -103,6 +105,7 @@ impl Interrupts {
     /// The sender of this request has had a signal, which may or may not be fatal.
     pub fn signalled(&self, unique: u64) {
         if let Some(waiting) = self.waiting.borrow().get(&unique) {
+            waiting.was_signalled.set(true);
             waiting.signalled.notify_one();
         }
     }
@@ -131,6 +134,11 @@ impl Interrupts {
         self.made.borrow_mut().insert(request.header.unique);
         rest.await;
         self.made.borrow_mut().remove(&request.header.unique);
+    }
+
+    /// Whether the sender of `request` has had any signal.
+    pub fn was_signalled(&self, request: &Request) -> bool {
+        self.waiting.borrow().get(&request.header.unique).is_some_and(|waiting| waiting.was_signalled.get())
     }
 
     /// Whether the call of `request` has been told to end.

@@ -471,6 +471,7 @@ impl Adapter {
         let is_free = |inode: &Inode| !is_private && !self.following.is_adrift(inode);
         if !is_private {
             inodes.name_anonymous(name, found.file);
+            inodes.name_restored(name, found.file);
         }
         if inodes.find(name, found.file).is_some_and(|inode| is_free(&inode))
             && let Some(orphan) = inodes.adopt(name, found.file)

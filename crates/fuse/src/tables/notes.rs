@@ -25,6 +25,8 @@ pub enum Note {
     Bequest,
     /// The closes that have ended some of those since.
     Closes,
+    /// The directories whose dentries may be elsewhere than their records say.
+    Strays,
     /// A request with this number, which the kernel cannot send again.
     Request(u64),
 }
@@ -37,6 +39,7 @@ impl Note {
             Self::Barred => 1,
             Self::Bequest => 2,
             Self::Closes => 3,
+            Self::Strays => 8,
             Self::Request(unique) => Self::FIRST_REQUEST + unique,
         }
     }

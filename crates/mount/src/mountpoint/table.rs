@@ -91,11 +91,6 @@ impl Mount {
         self.0.mount_options.keys().map(String::as_str)
     }
 
-    /// Whether the kernel lets all users in.
-    pub(crate) fn allows_others(&self) -> bool {
-        self.0.super_options.contains_key("allow_other")
-    }
-
     /// Whether what is mounted on it also appears in other mount namespaces.
     pub(crate) fn is_shared(&self) -> bool {
         self.0.opt_fields.iter().any(|field| matches!(field, MountOptFields::Shared(_)))

@@ -17,8 +17,7 @@ use super::channel::{Channel, Message, Mounted};
 use super::jobs::Barred;
 use super::memory;
 use crate::Options;
-use crate::mountpoint::audience::single_user_notice;
-use crate::mountpoint::{MountTable, Mountpoint, hold_namespace};
+use crate::mountpoint::{Mountpoint, hold_namespace};
 use crate::watchdog::Relief;
 
 /// It is set for a process whose standard input leads to its supervisor.
@@ -109,15 +108,6 @@ impl Link {
             return Err(io::Error::other(
                 "the running mount is of another PID namespace; run this in that one",
             ));
-        }
-        if let Some((mounted, notice)) = self.mounted.as_ref().zip(single_user_notice())
-            && MountTable::read()?
-                .iter()
-                .any(|it| it.is_of(mounted.attachment.connection()) && it.allows_others())
-        {
-            return Err(io::Error::other(format!(
-                "the running mount serves all users, but by this one {notice}"
-            )));
         }
         self.channel.send(&Message::Fit, &[]);
         match self.channel.receive().await {

@@ -241,6 +241,7 @@ impl Adapter {
         request: &mut Request,
     ) -> Answer {
         let (succession, handle) = (&admitted.succession, handle_of(opcode, request));
+        self.ask_patience_for(kind, request.inode()).await;
         let is_risky = || match kind {
             Kind::Change => true,
             // It may end the evidence that a lock or a page has outlasted the lease.
@@ -260,11 +261,17 @@ impl Adapter {
                 return pending().await;
             }
         }
+        if opcode == Opcode::Setlkw {
+            allmend_env::failpoint("fuse.lock.admitted").await;
+        }
         if kind == Kind::Change {
             let (tables, mark, unique) = (succession.tables.clone(), admitted.mark.clone(), admitted.unique);
             allmend_fs::before_acting(move || mark.set(Some(tables.begun.add(&[unique]))));
         }
         let answer = self.carry_out(opcode, request).await;
+        if matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
+            self.await_patience().await;
+        }
         if matches!(answer, Err(Errno::IO)) && self.is_serving() {
             // The error may be the first sign of a fence.
             _ = Box::pin(self.fs.cluster().restate()).await;

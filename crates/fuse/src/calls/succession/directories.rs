@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::sleep;
+use allmend_env::{sleep, spawn};
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 
@@ -18,6 +18,7 @@ use crate::calls::following::Cause;
 use crate::calls::moves::can_move;
 use crate::protocol::abi::NodeId;
 use crate::protocol::request::Request;
+use crate::tables::Note;
 
 /// So many directories are caught up on in each step, which makes 400 a second.
 const IN_A_STEP: usize = 8;
@@ -66,11 +67,28 @@ impl Adapter {
     pub(super) fn follow_failed(&self, rename: &Request) {
         let parents = [Some(rename.inode()), rename.peek().ok().map(NodeId)];
         let all = self.cache.inodes.borrow().all();
-        for inode in all.iter().filter(|inode| can_move(inode)) {
-            if inode.name().is_some_and(|(parent, _)| parents.contains(&Some(parent))) {
-                drop(self.follow(inode, Cause::Dropped));
+        let is_inside = |inode: &&Rc<Inode>| {
+            can_move(inode) && inode.name().is_some_and(|(parent, _)| parents.contains(&Some(parent)))
+        };
+        let mut strays = self.succession().tables.note(Note::Strays);
+        strays.extend(all.iter().filter(is_inside).flat_map(|inode| inode.id.0.to_ne_bytes()));
+        self.succession().tables.write_note(Note::Strays, &strays);
+        self.follow_noted_strays();
+    }
+
+    /// Starts to follow those directories. The note stays until that is done, since this process may end first.
+    pub(super) fn follow_noted_strays(&self) {
+        let tables = self.succession().tables.clone();
+        let noted = tables.note(Note::Strays);
+        let inodes =
+            noted.as_chunks().0.iter().filter_map(|id| self.inode(NodeId(u64::from_ne_bytes(*id))).ok());
+        let following = join_all(inodes.filter(|it| can_move(it)).map(|it| self.follow(&it, Cause::Dropped)));
+        spawn(async move {
+            following.await;
+            if tables.note(Note::Strays) == noted {
+                tables.write_note(Note::Strays, &[]);
             }
-        }
+        });
     }
 }
 

@@ -41,7 +41,8 @@ impl Adapter {
     /// [`Adapter::leave_to_successor`] must follow. Otherwise the node goes on.
     pub async fn hand_over(&self) -> Result<(), String> {
         let succession = self.succession();
-        let mut obstacle = "";
+        // Very many locks keep this thread for long.
+        let (mut obstacle, _patience) = ("", self.fs.cluster().ask_for_patience().await);
         for patience in TRIES {
             if succession.tables.header.get(Field::IsIncomplete) != 0 {
                 return Err(

@@ -11,6 +11,7 @@
 //! - `descriptors` keeps the table of what is open.
 //! - `directories` makes up for the moves that no node has heard of.
 //! - `dismissed` makes up for the calls that were failed while no node served.
+//! - `patience` puts off a fence that would cost jobs.
 //! - `programs` keeps what tells whether a running program was written to.
 //! - `verdict` finds who has lost what.
 //! - `takeover` is a successor's first work, and `handover` the last work of a node that is upgraded.
@@ -20,6 +21,7 @@ mod descriptors;
 mod directories;
 mod dismissed;
 mod handover;
+mod patience;
 mod programs;
 mod risks;
 mod takeover;
@@ -174,6 +176,7 @@ pub struct Succession {
     /// How many calls have been let in and have not been answered.
     working: Cell<usize>,
     risks: Risks,
+    patience: patience::Patience,
     descriptors: RefCell<FxHashMap<u64, Descriptor>>,
     /// The handles of those that are recorded as having locks, by file.
     lockers: RefCell<BTreeSet<(allmend_fs::FileId, u64)>>,
@@ -209,6 +212,7 @@ impl Adapter {
             change: Notify::new(),
             working: Cell::default(),
             risks: Risks::default(),
+            patience: Default::default(),
             descriptors: RefCell::default(),
             lockers: RefCell::default(),
             has_barred_descriptors: Cell::default(),

@@ -130,6 +130,10 @@ impl Adapter {
         succession.tables.header.set(Field::IsOrderly, 0);
         succession.tables.write_note(Note::Bequest, &[]);
         spawn(self.this.upgrade().expect("it is in use").catch_up_on_all());
+        if self.has_locks_or_stores() {
+            self.ask_for_patience();
+        }
+        self.follow_noted_strays();
         succession.enter(Phase::Serving);
     }
 
