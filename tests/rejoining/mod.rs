@@ -10,6 +10,7 @@ mod names;
 mod obstacles;
 mod quotas;
 pub mod rig;
+mod shell_jobs;
 mod supervisor;
 mod survivors;
 mod timed;
