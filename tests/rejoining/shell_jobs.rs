@@ -18,7 +18,7 @@ const STEPS: [&str; 8] = [
     "seq 3000 | sed -n p > frame",
     "echo \"frame: ; $RENDER\" > Makefile; make -s",
     "flock ../lock sh -ec 'n=$(cat ../count); echo $((n + 1)) 1<> ../count; echo $n > ticket'; eval \"$RENDER\"",
-    "sqlite3 -bail -cmd '.timeout 60000' ../jobs.db \"insert into jobs values ('$0')\"; eval \"$RENDER\"",
+    "sqlite3 -bail -cmd '.log stderr' -cmd '.timeout 60000' ../jobs.db \"insert into jobs values ('$0')\"; eval \"$RENDER\"",
 ];
 
 const AGENT: &str = "
@@ -62,11 +62,17 @@ fn no_job_ends_with_0_and_wrong_output_and_no_mount_dies() {
     let (rows, frame, mut tickets) =
         (BTreeSet::from_iter(rows.lines()), rig.shell("seq 3000"), BTreeSet::new());
     assert!(rows.contains("ok"));
+    let errors = rig.shell("sed /^job/d 1/log2");
     let outcomes = agents[0].log() + &agents[1].log();
     let outcomes =
         Vec::from_iter(outcomes.lines().filter_map(|it| it.split_once(' ')).filter(|it| it.0 != "at"));
+    // The first `fsync` of a file that has lost a write reports that, on any node.
+    let failed = outcomes.iter().filter(|(status, name)| *status != "0" && name.starts_with("job2")).count();
+    assert!(
+        failed <= errors.matches("(5) full_fsync").count(),
+        "jobs have failed on a healthy node: {errors}"
+    );
     for (status, name) in &outcomes {
-        assert!(*status == "0" || name.starts_with("job0"), "{name} has failed on a healthy node");
         if *status == "0" || fs::exists(rig.path(1, name).join("done")).unwrap() {
             assert!(rig.get(&format!("{name}/frame")) == frame, "{name} has left a wrong frame");
             assert_eq!(rig.get(&format!("{name}/done")), "");
