@@ -33,6 +33,14 @@ A second tester (a model) got past it in six ways, and found that it barred an a
 | A step stored to a mapping, and exited while no node was there. | Its starter is entered as soon as the file has pages, and not only while a write-back is unconfirmed. |
 | An agent that runs one job at a time passed for `su`, and all its later jobs failed. | A starter that may be an agent is barred only until something that it starts has had an error. That ends a `set -e` script, and costs an agent one job. |
 
+A third tester (a model) found three bugs that those fixes had caused.
+
+| How it showed | Fix |
+|---|---|
+| A `printf` that waited for its commit met the kill, got one `EIO` and went on. 8 KiB were missing from the frame, in 12 of 32 kills. | Such a write bars its job, and its error tells nobody. |
+| `timeout 60 render \| cat` passed for an agent, and one swallowed error freed it. | A shell in the step's session is always a script. |
+| An agent was barred for good if its job had a mapping, or if its later jobs failed at a `stat`. | The tables say which kind the starter is. The status of a later job counts as hearing. |
+
 To confirm every write would end the rest too. It would also take write-behind from every mount of the unit, so it was kept to the descriptors whose close no shell checks.
 
 ## What is left

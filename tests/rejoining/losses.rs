@@ -283,22 +283,32 @@ fn an_upgrade_fails_no_close_for_a_loss_from_before_its_open() {
 
 #[test]
 fn a_script_fails_whose_step_has_stored_to_a_mapping_and_ended_while_no_node_was_there() {
+    store_and_end_while_away("os.setpgid(0, 0)", "later: EIO");
+}
+
+#[test]
+fn but_an_agent_recovers_from_such_a_job() {
+    store_and_end_while_away("os.setsid()", "later: done");
+}
+
+fn store_and_end_while_away(beginning: &str, outcome: &str) {
     let rig = Rig::new(&[]);
     rig.put("frame", "old");
     let syncer = File::open(rig.path(1, "frame")).unwrap();
-    let script = rig.job(
+    let script = rig.job(&format!(
         "from ctypes import *; libc = CDLL(None); libc.mmap.restype = c_void_p
 def step():
-    os.setpgid(0, 0); fd = os.open('frame', os.O_RDWR); pages = libc.mmap(None, 3, 3, mmap.MAP_SHARED, fd, c_long(0))
+    {beginning}; fd = os.open('frame', os.O_RDWR); pages = libc.mmap(None, 3, 3, mmap.MAP_SHARED, fd, c_long(0))
     os.close(fd); string_at(pages, 3); pause(); memmove(pages, b'new', 3); pause('stored')
-ending(child(step)); pause('ended'); ending(child(lambda: attempt('next', lambda: put('done'))))",
-    );
+ending(child(step)); pause('ended')
+for name in 'next', 'later': ending(child(lambda: ({beginning}, attempt(name, lambda: put(name)))))"
+    ));
     rig.set_failpoints("fuse.write_mapped.before_write hold");
     script.go("half");
     script.wait_for_log("at stored");
     rig.replace_node(Fault::Kill, || script.go("stored"));
     script.go("ended");
-    script.expect(&["next: EIO"]);
+    script.expect(&["next: EIO", outcome]);
     assert!(syncer.sync_all().is_err());
     drop(syncer);
     rig.finish();
@@ -353,4 +363,21 @@ fn an_fsync_on_another_node_covers_the_stores_of_one_that_has_died() {
         assert!(syncer.sync_all().is_err() || rig.get("table") == "new", "a lost store is confirmed");
         rig.finish();
     });
+}
+
+#[test]
+fn a_script_fails_whose_step_has_ignored_a_gap_in_its_output() {
+    let rig = Rig::new(&[]);
+    rig.put("frame", "old");
+    let script = rig.job(
+        "frame = os.open('frame', os.O_WRONLY); pause()
+subprocess.run(['sh', '-c', 'echo 1; echo 2; true'], stdout=frame, stderr=subprocess.DEVNULL, check=True)
+ending(child(lambda: attempt('next', lambda: put('done'))))",
+    );
+    rig.set_failpoints("fuse.write.before_reply hold");
+    script.go("half");
+    rig.node(0).wait_for_log("failpoint fuse.write.before_reply");
+    rig.replace_node(Fault::Kill, || {});
+    script.expect(&["next: EIO"]);
+    rig.finish();
 }

@@ -94,6 +94,11 @@ pub fn is_listing_xattrs(thread: u32) -> bool {
     matches!(registers(thread), Some((libc::SYS_listxattr | libc::SYS_llistxattr | libc::SYS_flistxattr, _)))
 }
 
+/// Whether `thread` is writing to its standard output or error. Few programs check each `printf`.
+pub fn is_printing(thread: u32) -> bool {
+    matches!(super::syscall::raw_registers(thread), Some((libc::SYS_write | libc::SYS_writev, [1 | 2, ..])))
+}
+
 /// Whether `thread` is only testing for a file or expanding a pattern. Shells take any error of those for "no such file".
 pub fn is_probing(thread: u32) -> bool {
     match super::syscall::raw_registers(thread) {

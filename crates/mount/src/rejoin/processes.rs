@@ -65,8 +65,14 @@ impl Process {
         (starter.session == top.session || starter.only_waits()).then_some((top, starter))
     }
 
-    /// Whether it does nothing but wait for its one child.
-    pub fn only_waits(&self) -> bool {
+    /// Whether it is surely no agent, but a script that runs `step`: a shell or a mere waiter, in the same session.
+    pub fn is_script_of(&self, step: &Self) -> bool {
+        let program = std::fs::read_link(format!("/proc/{}/exe", self.id)).unwrap_or_default();
+        let is_shell = ["sh", "make", "busybox"].iter().any(|it| program.to_string_lossy().ends_with(it));
+        self.session == step.session && (is_shell || self.only_waits())
+    }
+
+    fn only_waits(&self) -> bool {
         let function = String::from_utf8_lossy(&read(self.id, "wchan").unwrap_or_default()).into_owned();
         ["do_wait", "kernel_wait"].iter().any(|it| function.starts_with(it)) && self.has_one_task()
     }

@@ -65,12 +65,14 @@ impl Member {
 }
 
 /// What a job may have lost.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Loss {
     /// Only a lock, which does no harm unless the job uses the mount again.
     Lock,
     /// Something that it has written or read, so its success would be false.
     Work,
+    /// The work of a job that it has started, as an agent does, and that has ended.
+    Child,
 }
 
 /// A process that has files of the mount.
@@ -96,8 +98,8 @@ pub trait Jobs {
     /// Who `thread` is. This is asked for each open and each change, and must be cheap.
     fn member(&self, thread: u32) -> Member;
 
-    /// The job of which the process group of `member` is a step, if it is not a job of its own.
-    fn starter_of(&self, _member: Member) -> Option<Member> {
+    /// The job of which the process group of `member` is a step, if it is not a job of its own, and what that loses with it.
+    fn starter_of(&self, _member: Member) -> Option<(Member, Loss)> {
         None
     }
 

@@ -19,7 +19,7 @@ use tokio::sync::Notify;
 
 use super::admission::Kind;
 use super::descriptors::Descriptor;
-use super::{Member, Succession};
+use super::{Loss, Member, Succession};
 use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
 use crate::calls::handles::OpenFile;
@@ -44,7 +44,7 @@ pub(super) enum Stake {
     /// The job that has started the process group `step`, which can end without a close that would wait for the change.
     Starter {
         step: u32,
-        job: Member,
+        job: (Member, Loss),
     },
 }
 
@@ -55,7 +55,9 @@ impl Stake {
             Self::Descriptor(handle) => [2, handle],
             Self::Pages(inode) => [3, inode.0],
             Self::Writes(inode) => [4, inode.0],
-            Self::Starter { step, job } => [5 | u64::from(step) << 32, job.to_word()],
+            Self::Starter { step, job: (job, loss) } => {
+                [if loss == Loss::Child { 6 } else { 5 } | u64::from(step) << 32, job.to_word()]
+            }
         }
     }
 
@@ -64,8 +66,9 @@ impl Stake {
             (1, word) => Self::Job(Member::from_word(word)),
             (2, handle) => Self::Descriptor(handle),
             (4, inode) => Self::Writes(NodeId(inode)),
-            (kind, job) if kind as u32 == 5 => {
-                Self::Starter { step: (kind >> 32) as u32, job: Member::from_word(job) }
+            (kind, job) if matches!(kind as u32, 5 | 6) => {
+                let loss = if kind as u32 == 6 { Loss::Child } else { Loss::Work };
+                Self::Starter { step: (kind >> 32) as u32, job: (Member::from_word(job), loss) }
             }
             (_, inode) => Self::Pages(NodeId(inode)),
         }

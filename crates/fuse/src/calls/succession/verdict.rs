@@ -53,7 +53,7 @@ impl Verdict {
             Stake::Pages(inode) => _ = self.tainted.insert(inode),
             Stake::Writes(inode) => _ = self.written.insert(inode.0),
             Stake::Starter { step, job } if succession.jobs.has_ended(step) => {
-                self.losers.insert((job, Loss::Work), "has run a step whose mapped pages were not durable");
+                self.losers.insert(job, "has run a step whose mapped pages were not durable");
             }
             Stake::Starter { .. } => {}
         }

@@ -44,7 +44,7 @@ pub struct List {
     /// The processes that agents have started since, as new jobs.
     spared: BTreeSet<u32>,
     debts: Vec<Debt>,
-    /// The agents to which a loss has passed, until it is heard of.
+    /// The agents to which a loss has passed.
     heirs: BTreeSet<u32>,
     /// By the [mark](marks) that each barred process has been given, where it stood.
     marked: BTreeMap<u32, Standing>,
@@ -130,7 +130,7 @@ impl Debt {
             top: top.id,
             group: top.group,
             starters_group: starter.group,
-            agent: (starter.session != top.session || !starter.only_waits()).then_some(starter.id),
+            agent: (!starter.is_script_of(top)).then_some(starter.id),
         };
         let others = all.iter().filter(is_other).map(|it| it.id).collect();
         (!line.is_empty()).then(|| Self { steps: line.iter().map(step).collect(), others })
@@ -148,6 +148,13 @@ impl List {
         for (loser, loss) in losers {
             let process = process_to_bar(*loser)?;
             let id = process.as_ref().map_or(EXITED, |it| it.id);
+            if *loss == Loss::Child && id != EXITED {
+                list.groups.entry(loser.group).or_default().insert(EXITED);
+                list.agents.insert(id);
+                list.heirs.insert(id);
+                list.spared.extend(all.iter().filter(|it| it.parent == id).map(|it| it.id));
+                continue;
+            }
             own.insert(id);
             list.groups.entry(loser.group).or_default().insert(id);
             let above =
@@ -159,9 +166,12 @@ impl List {
         }
         list.agents.retain(|agent| !own.contains(agent));
         let parents = BTreeMap::from_iter(all.iter().map(|it| (it.id, it)));
+        list.spared
+            .retain(|id| !list.groups.contains_key(&parents[id].group) && !own.contains(&parents[id].parent));
         for process in all.iter().filter(|it| !it.is_kernels) {
             let family = std::iter::successors(Some(process), |it| parents.get(&it.parent).copied());
-            let family = Vec::from_iter(family.take(all.len()));
+            let family =
+                Vec::from_iter(family.take(all.len()).take_while(|it| !list.spared.contains(&it.id)));
             let member = family.iter().position(|it| list.groups.contains_key(&it.group));
             if member.is_some_and(|at| at == 0 || !list.has_launched(family[at], family[at - 1], process)) {
                 list.bar(process);
@@ -201,6 +211,8 @@ impl List {
             .extend(news.agents.iter().filter(|it| earlier.contains(it) || !self.processes.contains(it)));
         self.spared.retain(|it| !news.processes.contains(it));
         self.processes.extend(news.processes);
+        self.spared.extend(news.spared.difference(&self.processes));
+        self.heirs.extend(news.heirs);
         self.debts.extend(news.debts);
         self.marked.extend(news.marked);
     }
@@ -247,8 +259,16 @@ impl List {
     pub fn tell(&mut self, process: &Process) {
         self.groups.values_mut().for_each(|untold| _ = untold.remove(&process.id));
         self.debts.retain(|debt| debt.steps[0].group != process.group);
-        for agent in process.family().filter(|it| self.heirs.remove(&it.id)) {
-            self.groups.entry(agent.group).and_modify(|untold| _ = untold.remove(&EXITED));
+    }
+
+    /// Lets `process`, whose call is about to fail, stand for the loser that its agent could not hear of.
+    pub fn note_refusal(&mut self, process: &Process) {
+        for agent in process.family().filter(|it| self.heirs.contains(&it.id)) {
+            if let Some(untold) = self.groups.get_mut(&agent.group)
+                && untold.remove(&EXITED)
+            {
+                untold.insert(process.id);
+            }
         }
     }
 

@@ -24,7 +24,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use self::endings::Endings;
 use self::list::{List, group_exists, process_of, process_to_bar};
 use super::processes::{self, Process, numbers_in};
-use crate::callers::purposes::is_probing;
+use crate::callers::purposes::{is_printing, is_probing};
 use crate::mountpoint::Connection;
 use crate::threads::spawn_blocking;
 
@@ -133,11 +133,10 @@ impl Jobs for Barred {
         Member { thread, group: u32::try_from(group).unwrap_or(thread) }
     }
 
-    fn starter_of(&self, member: Member) -> Option<Member> {
-        process_of(member)?
-            .as_step()
-            .map(|(_, it)| Member { thread: it.id, group: it.group })
-            .filter(|_| !self.0.kills_losers)
+    fn starter_of(&self, member: Member) -> Option<(Member, Loss)> {
+        let (top, starter) = process_of(member).filter(|_| !self.0.kills_losers)?.as_step()?;
+        let loss = if starter.is_script_of(&top) { Loss::Work } else { Loss::Child };
+        Some((Member { thread: starter.id, group: starter.group }, loss))
     }
 
     fn may_descend_from(&self, heir: Member, opener: Member) -> bool {
@@ -187,6 +186,12 @@ impl Jobs for Barred {
         // A server would pass the error on. Its client repeats the call if it hears nothing.
         if self.0.kills_losers {
             _ = self.0.kill([self.member(thread)]);
+        } else if is_printing(thread)
+            && let Ok(news) = List::for_losers(&[(self.member(thread), Loss::Work)])
+        {
+            tracing::warn!("every call of the job of thread {thread} fails, since its output may have a gap");
+            self.0.change(|list| list.add(news));
+            self.0.verdicts.take();
         }
     }
 
@@ -208,7 +213,8 @@ impl Jobs for Barred {
         }
         let Some(process) = self.is_any_barred().then(|| Process::of(thread)).flatten() else { return false };
         let is_barred = self.0.change(|list| list.judge(&process, must_hear));
-        if must_hear && !(is_barred && is_probing(thread)) {
+        (is_barred && must_hear).then(|| self.0.change(|list| list.note_refusal(&process)));
+        if must_hear && !(is_barred && (is_probing(thread) || is_printing(thread))) {
             is_barred.then(|| self.0.change(|list| list.tell(&process)));
             self.0.verdicts.borrow_mut().insert(thread, is_barred);
         }
