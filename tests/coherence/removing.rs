@@ -6,8 +6,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::thread;
 
-use crate::common::{Farm, wait_until};
-use allmend_env::known_bug;
+use crate::common::{Farm, unseen, wait_until};
 use rustix::fs::{self as sys, CWD, OFlags, RenameFlags, inotify};
 use rustix::io::Errno;
 
@@ -17,7 +16,7 @@ fn exchange(farm: &Farm, node: usize, one: &str, other: &str) {
 }
 
 fn path_of(open: &File) -> PathBuf {
-    fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd())).unwrap()
+    fs::read_link(format!("/proc/thread-self/fd/{}", open.as_raw_fd())).unwrap()
 }
 
 /// Makes `call` on node 1, and runs each of `rivals` while one try of it is held at `fuse.STEP.begin`. The next try is
@@ -201,17 +200,21 @@ fn a_rename_that_is_refused_leaves_the_directory_in_its_way_its_path() {
 /// Has `node` remove a file of its own, and waits until that is freed, and so all that it has removed before.
 fn await_sweep(farm: &Farm, node: usize) {
     farm.shell(&format!("touch {node}/decoy"));
-    let decoy = sys::open(farm.path(1 - node, "decoy"), OFlags::PATH, 0.into()).unwrap();
-    fs::remove_file(farm.path(node, "decoy")).unwrap();
-    wait_until("a sweep", || is_freed(&decoy));
+    unseen(|| {
+        let decoy = sys::open(farm.path(1 - node, "decoy"), OFlags::PATH, 0.into()).unwrap();
+        fs::remove_file(farm.path(node, "decoy")).unwrap();
+        wait_until("a sweep", || is_freed(&decoy));
+    });
 }
 
 fn is_freed(place: &impl AsRawFd) -> bool {
-    sys::listxattr(format!("/proc/self/fd/{}", place.as_raw_fd()), &mut [0; 64][..]) == Err(Errno::STALE)
+    sys::listxattr(format!("/proc/thread-self/fd/{}", place.as_raw_fd()), &mut [0; 64][..])
+        == Err(Errno::STALE)
 }
 
 fn reopen(place: &impl AsRawFd) -> Result<String, Option<i32>> {
-    fs::read_to_string(format!("/proc/self/fd/{}", place.as_raw_fd())).map_err(|error| error.raw_os_error())
+    fs::read_to_string(format!("/proc/thread-self/fd/{}", place.as_raw_fd()))
+        .map_err(|error| error.raw_os_error())
 }
 
 #[test]
@@ -229,7 +232,7 @@ fn an_open_fifo_can_be_looked_at_after_any_node_has_removed_it() {
 
 /// Changes a directory that has been removed, and reads the attribute that it had before.
 fn expect_usable(dir: &impl AsRawFd) {
-    let (path, mut value) = (format!("/proc/self/fd/{}", dir.as_raw_fd()), [0; 6]);
+    let (path, mut value) = (format!("/proc/thread-self/fd/{}", dir.as_raw_fd()), [0; 6]);
     assert_eq!(sys::chmod(&path, 0o700.into()), Ok(()));
     assert_eq!(sys::getxattr(&path, "user.old", &mut value[..]).map(|_| value), Ok(*b"pixels"));
     assert_eq!(sys::setxattr(&path, "user.new", b"1", sys::XattrFlags::empty()), Ok(()));
@@ -281,18 +284,16 @@ fn an_open_directory_that_has_an_owner_stays_though_that_removes_it_and_leaves_a
 
 #[test]
 fn an_open_fifo_can_be_changed_after_another_node_has_removed_it() {
-    known_bug("a-path-descriptor-loses-a-file-removed-elsewhere", "it was freed", || {
-        let farm = Farm::new(2);
-        farm.shell("mkfifo 0/fifo");
-        let fifo = sys::open(farm.path(1, "fifo"), OFlags::RDWR, 0.into()).unwrap();
-        farm.shell("rm 0/fifo");
-        await_sweep(&farm, 0);
-        await_sweep(&farm, 0);
-        let changed = sys::fchmod(&fifo, 0o600.into());
-        drop(fifo);
-        farm.finish();
-        assert_eq!(changed, Ok(()), "it was freed");
-    });
+    let farm = Farm::new(2);
+    farm.shell("mkfifo 0/fifo");
+    let fifo = sys::open(farm.path(1, "fifo"), OFlags::RDWR, 0.into()).unwrap();
+    farm.shell("rm 0/fifo");
+    await_sweep(&farm, 0);
+    await_sweep(&farm, 0);
+    let changed = sys::fchmod(&fifo, 0o600.into());
+    drop(fifo);
+    farm.finish();
+    assert_eq!(changed, Ok(()), "it was freed");
 }
 
 #[test]
@@ -300,99 +301,127 @@ fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_its_own_node_removes_un
     let farm = Farm::new(2);
     for removal in ["rm 0/file", "touch 0/new; mv 0/new 0/file"] {
         farm.shell("printf pixels > 0/file");
-        let [place, witness] =
-            [0, 1].map(|node| sys::open(farm.path(node, "file"), OFlags::PATH, 0.into()).unwrap());
+        let place = sys::open(farm.path(0, "file"), OFlags::PATH, 0.into()).unwrap();
         farm.shell(removal);
         await_sweep(&farm, 0);
         assert_eq!(reopen(&place).as_deref(), Ok("pixels"));
+        assert_ne!(farm.node(0).counter("/fs/orphans"), 0);
         drop(place);
-        wait_until("the file to be freed", || is_freed(&witness));
+        wait_until("the file to be freed", || farm.node(0).counter("/fs/orphans") == 0);
     }
     farm.finish();
 }
 
 #[test]
 fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes() {
-    known_bug("a-path-descriptor-loses-a-file-removed-elsewhere", "it was freed", || {
-        let farm = Farm::new(2);
-        farm.shell("printf pixels > 0/file");
-        let place = sys::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap();
-        farm.shell("rm 0/file");
-        await_sweep(&farm, 0);
-        // A sweep works on several files side by side.
-        await_sweep(&farm, 0);
-        let read = reopen(&place);
-        drop(place);
-        farm.finish();
-        assert_eq!(read.as_deref(), Ok("pixels"), "it was freed");
-    });
+    let farm = Farm::new(2);
+    farm.shell("printf pixels > 0/file");
+    let place = sys::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap();
+    farm.shell("rm 0/file");
+    await_sweep(&farm, 0);
+    // A sweep works on several files side by side.
+    await_sweep(&farm, 0);
+    let read = reopen(&place);
+    drop(place);
+    farm.finish();
+    assert_eq!(read.as_deref(), Ok("pixels"), "it was freed");
+}
+
+#[test]
+fn a_working_directory_that_another_node_removes_stays_until_its_job_ends_though_it_is_watched() {
+    let farm = Farm::new(2);
+    fs::create_dir(farm.path(0, "dir")).unwrap();
+    sys::setxattr(farm.path(0, "dir"), "user.old", b"pixels", sys::XattrFlags::empty()).unwrap();
+    let watcher = inotify::init(inotify::CreateFlags::CLOEXEC).unwrap();
+    inotify::add_watch(&watcher, farm.path(1, "dir"), inotify::WatchFlags::ALL_EVENTS).unwrap();
+    let mut sleep = std::process::Command::new("sleep");
+    sleep.arg("600").current_dir(farm.path(1, "dir"));
+    let job = farm.start(sleep);
+    fs::remove_dir(farm.path(0, "dir")).unwrap();
+    await_sweep(&farm, 0);
+    await_sweep(&farm, 0);
+    expect_usable(&sys::open(format!("/proc/{}/cwd", job.pid()), OFlags::PATH, 0.into()).unwrap());
+    job.kill();
+    wait_until("the directory to be freed", || farm.node(0).counter("/fs/orphans") == 0);
+    farm.finish();
 }
 
 #[test]
 fn a_file_that_was_freed_under_a_descriptor_shows_what_another_node_made_of_it_before_it_removed_it() {
     let farm = Farm::new(3);
-    farm.shell("cd 0; mkfifo fifo; mkdir dir open; touch file; ln -s nowhere link");
-    let path = OFlags::PATH | OFlags::NOFOLLOW;
-    let held =
-        [("fifo", OFlags::RDWR), ("open", OFlags::RDONLY), ("link", path), ("dir", path), ("file", path)];
-    let held = held.map(|(name, flags)| sys::open(farm.path(0, name), flags, 0.into()).unwrap());
-    farm.shell("cd 1; printf pixels > file; chown -h 7000 *; touch -hd @1000 *; rm -r *");
-    // The directory that is open is kept.
-    [0, 2, 3, 4].iter().for_each(|index| wait_until("it to be freed", || is_freed(&held[*index])));
-    let seen = held.each_ref().map(|place| sys::fstat(place).map(|it| (it.st_nlink, it.st_uid, it.st_mtime)));
-    assert_eq!(seen, [Ok((0, 7000, 1000)); 5]);
-    assert_eq!(sys::fstat(&held[4]).map(|it| it.st_size), Ok(6));
-    drop(held);
+    unseen(|| {
+        farm.shell("cd 0; mkfifo fifo; mkdir dir open; touch file; ln -s nowhere link");
+        let path = OFlags::PATH | OFlags::NOFOLLOW;
+        let held =
+            [("fifo", OFlags::RDWR), ("open", OFlags::RDONLY), ("link", path), ("dir", path), ("file", path)];
+        let held = held.map(|(name, flags)| sys::open(farm.path(0, name), flags, 0.into()).unwrap());
+        farm.shell("cd 1; printf pixels > file; chown -h 7000 *; touch -hd @1000 *; rm -r *");
+        // The directory that is open is kept.
+        [0, 2, 3, 4].iter().for_each(|index| wait_until("it to be freed", || is_freed(&held[*index])));
+        let seen =
+            held.each_ref().map(|place| sys::fstat(place).map(|it| (it.st_nlink, it.st_uid, it.st_mtime)));
+        assert_eq!(seen, [Ok((0, 7000, 1000)); 5]);
+        assert_eq!(sys::fstat(&held[4]).map(|it| it.st_size), Ok(6));
+        drop(held);
+    });
     farm.finish();
 }
 
 #[test]
 fn a_freed_file_that_no_node_remembers_shows_no_old_attributes() {
     let farm = Farm::new(2);
-    farm.shell("mkfifo 0/fifo; mkdir 0/dir");
-    let fifo = sys::open(farm.path(0, "fifo"), OFlags::RDWR, 0.into()).unwrap();
-    let dir = sys::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
-    farm.shell("cd 1; touch -d @1000 fifo dir; rm -r fifo dir");
-    wait_until("them to be freed", || is_freed(&fifo) && is_freed(&dir));
-    farm.node(1).kill();
-    let modified = [&fifo, &dir].map(|it| sys::fstat(it).map(|stat| stat.st_mtime));
-    assert_eq!(modified, [Err(Errno::STALE); 2]);
-    assert_eq!(sys::mkdirat(&dir, "below", 0o777.into()), Err(Errno::NOENT));
-    drop((fifo, dir));
+    unseen(|| {
+        farm.shell("mkfifo 0/fifo; mkdir 0/dir");
+        let fifo = sys::open(farm.path(0, "fifo"), OFlags::RDWR, 0.into()).unwrap();
+        let dir = sys::open(farm.path(0, "dir"), OFlags::PATH, 0.into()).unwrap();
+        farm.shell("cd 1; touch -d @1000 fifo dir; rm -r fifo dir");
+        wait_until("them to be freed", || is_freed(&fifo) && is_freed(&dir));
+        farm.node(1).kill();
+        let modified = [&fifo, &dir].map(|it| sys::fstat(it).map(|stat| stat.st_mtime));
+        assert_eq!(modified, [Err(Errno::STALE); 2]);
+        assert_eq!(sys::mkdirat(&dir, "below", 0o777.into()), Err(Errno::NOENT));
+        drop((fifo, dir));
+    });
     farm.finish();
 }
 
 #[test]
 fn a_directory_cannot_be_moved_into_one_that_another_node_has_removed_from_it() {
     let farm = Farm::new(2);
-    farm.shell("mkdir -p 0/outer/inner");
-    let open = File::open(farm.path(1, "outer/inner")).unwrap();
-    let inner = sys::open(format!("/proc/self/fd/{}", open.as_raw_fd()), OFlags::PATH, 0.into()).unwrap();
-    farm.shell("rmdir 0/outer/inner");
-    let rename = || sys::renameat(CWD, farm.path(1, "outer"), &inner, "below");
-    assert_eq!(rename(), Err(Errno::NOENT));
-    drop(open);
-    wait_until("it to be freed", || is_freed(&inner));
-    assert_eq!(rename(), Err(Errno::NOENT));
-    drop(inner);
+    unseen(|| {
+        farm.shell("mkdir -p 0/outer/inner");
+        let open = File::open(farm.path(1, "outer/inner")).unwrap();
+        let inner =
+            sys::open(format!("/proc/thread-self/fd/{}", open.as_raw_fd()), OFlags::PATH, 0.into()).unwrap();
+        farm.shell("rmdir 0/outer/inner");
+        let rename = || sys::renameat(CWD, farm.path(1, "outer"), &inner, "below");
+        assert_eq!(rename(), Err(Errno::NOENT));
+        drop(open);
+        wait_until("it to be freed", || is_freed(&inner));
+        assert_eq!(rename(), Err(Errno::NOENT));
+        drop(inner);
+    });
     farm.finish();
 }
 
 #[test]
 fn a_directory_that_is_moved_and_removed_before_its_node_has_followed_does_not_lead_to_its_old_parent() {
     let farm = Farm::new(2);
-    farm.shell("cd 0; mkdir -p old/moved old/stayed new; touch old/frame");
-    let [moved, stayed] =
-        ["old/moved", "old/stayed"].map(|dir| sys::open(farm.path(1, dir), OFlags::PATH, 0.into()).unwrap());
-    farm.node(1).set_failpoints("fs.moved.begin hold");
-    farm.shell("cd 0; mv old/moved new; rmdir new/moved old/stayed");
-    let look = || [&moved, &stayed].map(|dir| sys::statat(dir, "../frame", sys::AtFlags::empty()).map(drop));
-    assert_eq!(look(), [Err(Errno::STALE), Ok(())]);
-    farm.node(1).set_failpoints("");
-    wait_until("them to be freed", || is_freed(&moved) && is_freed(&stayed));
-    assert_eq!(look(), [Err(Errno::STALE), Ok(())]);
-    assert_eq!(sys::fstat(&moved).map(|it| it.st_nlink), Ok(0));
-    drop((moved, stayed));
+    unseen(|| {
+        farm.shell("cd 0; mkdir -p old/moved old/stayed new; touch old/frame");
+        let [moved, stayed] = ["old/moved", "old/stayed"]
+            .map(|dir| sys::open(farm.path(1, dir), OFlags::PATH, 0.into()).unwrap());
+        farm.node(1).set_failpoints("fs.moved.begin hold");
+        farm.shell("cd 0; mv old/moved new; rmdir new/moved old/stayed");
+        let look =
+            || [&moved, &stayed].map(|dir| sys::statat(dir, "../frame", sys::AtFlags::empty()).map(drop));
+        assert_eq!(look(), [Err(Errno::STALE), Ok(())]);
+        farm.node(1).set_failpoints("");
+        wait_until("them to be freed", || is_freed(&moved) && is_freed(&stayed));
+        assert_eq!(look(), [Err(Errno::STALE), Ok(())]);
+        assert_eq!(sys::fstat(&moved).map(|it| it.st_nlink), Ok(0));
+        drop((moved, stayed));
+    });
     farm.finish();
 }
 

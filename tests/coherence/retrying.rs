@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::thread;
 use std::time::Duration;
 
-use crate::common::{Farm, wait_until};
+use crate::common::{Farm, unseen, wait_until};
 use rustix::fs::{Access, AtFlags, CWD, OFlags, RawDir, RenameFlags, access, renameat_with, statat};
 use rustix::io::Errno;
 
@@ -186,22 +186,24 @@ fn enter(dir: &File) -> Result<(), Errno> {
 #[test]
 fn an_open_directory_that_was_removed_elsewhere_is_like_one_removed_here() {
     let farm = Farm::new(2);
-    farm.shell("mkdir 0/dir");
-    let open = File::open(farm.path(1, "dir")).unwrap();
-    let place = rustix::fs::open(farm.path(1, "dir"), OFlags::PATH, 0.into()).unwrap();
-    let expect_removed = |open: File| {
-        let error = RawDir::new(&open, &mut [MaybeUninit::uninit(); 1024]).next().and_then(Result::err);
-        assert!(matches!(error, None | Some(Errno::NOENT)), "{error:?}");
-        assert_eq!(rustix::fs::fstat(&open).map(|stat| stat.st_nlink), Ok(0));
-        assert_eq!(rustix::fs::fstat(&place).map(|stat| stat.st_nlink), Ok(0));
-        assert_eq!(enter(&open), Ok(()));
-        assert_eq!(rustix::fs::mkdirat(&open, "new", 0o755.into()), Err(Errno::NOENT));
-    };
-    fs::remove_dir(farm.path(0, "dir")).unwrap();
-    expect_removed(open);
-    wait_until("the directory to be freed", || farm.node(0).counter("/fs/orphans") == 0);
-    expect_removed(rustix::fs::openat(&place, ".", OFlags::CLOEXEC, 0.into()).unwrap().into());
-    drop(place);
+    unseen(|| {
+        farm.shell("mkdir 0/dir");
+        let open = File::open(farm.path(1, "dir")).unwrap();
+        let place = rustix::fs::open(farm.path(1, "dir"), OFlags::PATH, 0.into()).unwrap();
+        let expect_removed = |open: File| {
+            let error = RawDir::new(&open, &mut [MaybeUninit::uninit(); 1024]).next().and_then(Result::err);
+            assert!(matches!(error, None | Some(Errno::NOENT)), "{error:?}");
+            assert_eq!(rustix::fs::fstat(&open).map(|stat| stat.st_nlink), Ok(0));
+            assert_eq!(rustix::fs::fstat(&place).map(|stat| stat.st_nlink), Ok(0));
+            assert_eq!(enter(&open), Ok(()));
+            assert_eq!(rustix::fs::mkdirat(&open, "new", 0o755.into()), Err(Errno::NOENT));
+        };
+        fs::remove_dir(farm.path(0, "dir")).unwrap();
+        expect_removed(open);
+        wait_until("the directory to be freed", || farm.node(0).counter("/fs/orphans") == 0);
+        expect_removed(rustix::fs::openat(&place, ".", OFlags::CLOEXEC, 0.into()).unwrap().into());
+        drop(place);
+    });
     farm.finish();
 }
 

@@ -57,6 +57,18 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(2, usize::from)
 }
 
+/// Runs `work` on a thread with its own table of descriptors, in which nodes do not look for removed files.
+#[allow(unsafe_code)]
+pub fn unseen(work: impl Fn() + Sync) {
+    in_parallel(1, |_| {
+        // SAFETY: `work` lets no descriptor out, and is given none that is made later.
+        assert_eq!(unsafe { libc::unshare(libc::CLONE_FILES) }, 0);
+        work();
+        // SAFETY: the thread uses none of its copies again. Its exit would close them only after it has been joined.
+        assert_eq!(unsafe { libc::syscall(libc::SYS_close_range, 3, u32::MAX, 0) }, 0);
+    });
+}
+
 /// Runs `work(0)` to `work(count - 1)` side by side.
 pub fn in_parallel<T: Send>(count: usize, work: impl Fn(usize) -> T + Sync) -> Vec<T> {
     std::thread::scope(|scope| {

@@ -142,23 +142,26 @@ fn a_symbolic_link_that_is_being_replaced_is_always_followed() {
 #[test]
 fn a_caller_outside_its_nodes_container_may_enter_an_open_directory_that_was_removed_elsewhere() {
     judge_on(&[Kind::PidNamespace], 2, |rig| {
-        // The first keeps its directory. The second, like a working directory, does not.
-        let held = [("open", OFlags::RDONLY), ("place", OFlags::PATH)].map(|(name, flags)| {
-            fs::create_dir(rig.path(0, name)).unwrap();
-            rustix::fs::open(rig.path(1, name), flags, 0.into()).unwrap()
-        });
-        let place = format!("/proc/self/fd/{}", held[1].as_raw_fd());
-        let may_enter =
-            || held.each_ref().map(|dir| rustix::fs::accessat(dir, ".", Access::EXEC_OK, AtFlags::empty()));
-        rig.check_eq(may_enter(), [Ok(()); 2], "access");
-        if rig.kind == Kind::PidNamespace {
-            fs::remove_dir(rig.path(0, "open")).unwrap();
-            fs::remove_dir(rig.path(0, "place")).unwrap();
-            wait_until("the second directory to be freed", || {
-                rustix::fs::getxattr(&place, "user.none", &mut [0; 1][..]) == Err(Errno::STALE)
+        crate::common::unseen(|| {
+            // The first keeps its directory. The second does not, since no node sees it.
+            let held = [("open", OFlags::RDONLY), ("place", OFlags::PATH)].map(|(name, flags)| {
+                fs::create_dir(rig.path(0, name)).unwrap();
+                rustix::fs::open(rig.path(1, name), flags, 0.into()).unwrap()
             });
-            rig.check_eq(may_enter(), [Ok(()); 2], "access after the removal");
-        }
+            let place = format!("/proc/thread-self/fd/{}", held[1].as_raw_fd());
+            let may_enter = || {
+                held.each_ref().map(|dir| rustix::fs::accessat(dir, ".", Access::EXEC_OK, AtFlags::empty()))
+            };
+            rig.check_eq(may_enter(), [Ok(()); 2], "access");
+            if rig.kind == Kind::PidNamespace {
+                fs::remove_dir(rig.path(0, "open")).unwrap();
+                fs::remove_dir(rig.path(0, "place")).unwrap();
+                wait_until("the second directory to be freed", || {
+                    rustix::fs::getxattr(&place, "user.none", &mut [0; 1][..]) == Err(Errno::STALE)
+                });
+                rig.check_eq(may_enter(), [Ok(()); 2], "access after the removal");
+            }
+        })
     });
 }
 

@@ -35,6 +35,9 @@ impl Protocols {
     /// The first in which a node says which inode its journal has for a block.
     pub const FILE_HANDLES: u16 = 11;
 
+    /// The first in which a node says which removed files its programs hold.
+    pub const HOLDERS: u16 = 12;
+
     /// The first in which one node adds up for all how full the volume is.
     pub const TREASURERS: u16 = 10;
 

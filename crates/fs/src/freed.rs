@@ -1,9 +1,8 @@
 //! The last attributes of the files that have been freed.
 //!
-//! A program can hold a file without its node's knowing: by `O_PATH`, as a FIFO, or as its working directory. So the file
-//! is freed, and the program may still `fstat` it. Whoever frees a file remembers how it was for a while, and a node
-//! that needs to know asks: the last to have held it exclusively, and only then all the others. So deleting
-//! costs no message.
+//! A program can hold a file without its node's knowing: by `O_PATH`, as a FIFO, or as its working directory. If
+//! `held` misses that, the file is freed, and the program may still `fstat` it. Whoever frees a file remembers how it was
+//! for a while, and a node that needs to know asks: the last to have held it exclusively, and only then all the others.
 
 use std::cell::{RefCell, RefMut};
 use std::time::Duration;

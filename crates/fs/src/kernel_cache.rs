@@ -44,6 +44,11 @@ pub trait KernelCache {
         false
     }
 
+    /// Those of `files` that a program is seen to have as a descriptor of any kind, or as its working or root directory.
+    fn held_among(&self, _files: Vec<FileId>) -> LocalBoxFuture<'static, Vec<FileId>> {
+        Box::pin(async { Vec::new() })
+    }
+
     /// Another node has given a file that it knows another owner or group.
     fn given_away(&self, _attr: crate::Attr) -> LocalBoxFuture<'static, ()> {
         Box::pin(async {})

@@ -33,6 +33,7 @@ mod export;
 mod flags;
 mod freed;
 mod handoff;
+mod held;
 mod inode;
 mod interrupt;
 mod kernel_cache;
@@ -112,6 +113,7 @@ pub struct Fs {
     /// The serial numbers for the ids of new files: even ones for directories, odd ones for the rest.
     serials: [Cell<u32>; 2],
     freed: freed::Freed,
+    held: held::Held,
     trash: trash::Trash,
     new_users: new_users::NewUsers,
     arrivals: data::Arrivals,

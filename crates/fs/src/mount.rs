@@ -145,6 +145,7 @@ impl Fs {
             advisory: Default::default(),
             serials: [0, 1].map(Cell::new),
             freed: Default::default(),
+            held: Default::default(),
             trash: Default::default(),
             new_users: Default::default(),
             arrivals: Default::default(),
@@ -167,6 +168,7 @@ impl Fs {
         self.serve_writers_of_programs();
         self.serve_moves();
         self.serve_freed_files();
+        self.serve_held_files();
         self.serve_file_handles();
         let guard = self.take_lock(Lock::Ledger(self.cluster.me().slot).key(), Mode::Exclusive).await?;
         self.life.ledger_guard.replace(Some(guard));

@@ -94,6 +94,9 @@ pub const SHRUNK: Channel = Channel(56);
 /// This file has another owner or group.
 pub const CHOWN_NOTICE: Channel = Channel(62);
 
+/// Which of these removed files do your programs hold?
+pub const HELD: Channel = Channel(231);
+
 /// How was this file when it was freed?
 pub const FREED: Channel = Channel(54);
 

@@ -28,6 +28,13 @@ impl space::Files for Fs {
         Box::pin(self.call_in_trash(blocks))
     }
 
+    fn prepare_sweep(&self, orphans: Vec<FileId>) -> LocalBoxFuture<'_, env::Instant> {
+        Box::pin(async move {
+            self.find_holders(orphans).await;
+            self.held.pause_until.get()
+        })
+    }
+
     fn try_lock(&self, file: FileId) -> Option<Guard> {
         self.lock_at_once(file)
     }
@@ -62,7 +69,10 @@ impl Fs {
         if fields.has(Flag::Trimming) {
             edit.finish_trimming(locked).await?;
         } else if let Some(bytes) = fields.unfinished_hole()
-            && (fields.links != 0 || fields.is_kept() || self.is_open_anywhere(locked).await?)
+            && (fields.links != 0
+                || fields.is_kept()
+                || self.held.contains(file)
+                || self.is_open_anywhere(locked).await?)
         {
             self.finish_hole(&mut edit, locked, bytes).await?;
         } else if fields.has(Flag::Noted) {
@@ -81,6 +91,8 @@ impl Fs {
             let is_sure = self.is_open_or_in_trust(file)
                 || !is_stalled(&self.cluster.view()) && self.seems_open(file).await?;
             return Ok(if is_sure { Outcome::InUse } else { Outcome::InDoubt });
+        } else if !fields.has(Flag::Deleting) && self.held.contains(file) {
+            return Ok(Outcome::InUse);
         } else if !fields.has(Flag::Deleting) && self.is_spared(file, locked.guard()).await? {
             env::reached("an orphan was spared for a successor");
             return Ok(Outcome::InDoubt);

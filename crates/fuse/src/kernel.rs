@@ -313,6 +313,11 @@ pub trait Kernel {
         Box::pin(async { None })
     }
 
+    /// The numbers of the mount's files that programs are seen to have as descriptors, or as working or root directories.
+    fn held_files(&self) -> LocalBoxFuture<'static, BTreeSet<u64>> {
+        Box::pin(async { BTreeSet::new() })
+    }
+
     /// Whether programs can wait on a futex at all.
     fn has_futexes(&self) -> bool {
         false

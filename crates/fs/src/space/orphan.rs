@@ -49,6 +49,8 @@ pub(crate) struct Orphans {
     listed: Notify,
     /// Held through a sweep, so that whoever starts the next knows that the last has ended.
     turn: tokio::sync::Mutex<()>,
+    /// When the next ordinary sweep may begin.
+    pause_until: Cell<Instant>,
     /// How many orphans the last sweep of everything could not work off.
     left: Cell<usize>,
     /// Those that have nothing to free for as long as they are open. There is no need to fetch their locks to see that.
@@ -63,11 +65,13 @@ pub(crate) struct Orphans {
 
 impl Default for Orphans {
     fn default() -> Self {
-        let (queue, listed, turn, left, nameless, in_doubt, spared, reprieves) = Default::default();
+        let (queue, listed, turn, pause_until, left, nameless, in_doubt, spared, reprieves) =
+            Default::default();
         Self {
             queue,
             listed,
             turn,
+            pause_until,
             left,
             nameless,
             in_doubt,
@@ -188,7 +192,7 @@ impl Allocator {
                     let Some(turn) = self.background_turn() else { return };
                     self.sweep(Duration::ZERO).await;
                     drop(turn);
-                    env::sleep(ROUND).await;
+                    env::sleep_until(self.orphans.pause_until.get().max(env::now() + ROUND)).await;
                 }
                 Some(wait) => _ = env::timeout(wait, self.orphans.listed.notified()).await,
             }
@@ -239,6 +243,9 @@ impl Allocator {
         let mut seen = FxHashSet::default();
         let due: Vec<_> =
             std::iter::from_fn(|| self.orphans.pop(due_by)).filter(|(file, _)| seen.insert(*file)).collect();
+        if let Some(files) = self.files().ok().filter(|_| !due.is_empty()) {
+            self.orphans.pause_until.set(files.prepare_sweep(due.iter().map(|it| it.0).collect()).await);
+        }
         let away = RefCell::new(Vec::new());
         let work = futures::stream::iter(due).map(async |(file, waited)| match self.look_at(file).await {
             Ok(Outcome::Away) => {

@@ -4,7 +4,8 @@
 //! does it follow from an inode's being there that it is in use, so to keep every such file would keep most that other
 //! nodes remove. But when this kernel removes a name itself, it forgets the inode at once unless it is in use.
 //!
-//! A directory that is open is kept too, whoever removes it. Any other such file is freed. Its last attributes can be had
+//! A directory that is open is kept too, whoever removes it. So is any file that a program is seen to hold
+//! (`cache/holders.rs`). The last attributes of one that is freed all the same can be had
 //! for as long as some node remembers them (`Fs::last_attr`). After that it gives `ESTALE`, and never older ones.
 
 use std::rc::Rc;

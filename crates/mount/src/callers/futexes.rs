@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::dialects::has_short_words;
-use super::procfs::read;
+use super::procfs::{numbers_in, read};
 use super::syscall::{Memory, maps, parse_registers, shared_mapping};
 use crate::mountpoint::Connection;
 
@@ -31,10 +31,6 @@ pub fn waits(connection: Connection) -> BTreeSet<(u64, u64)> {
         }
     }
     waits
-}
-
-fn numbers_in(dir: &str) -> impl Iterator<Item = u32> + use<> {
-    std::fs::read_dir(dir).into_iter().flatten().filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
 }
 
 /// The addresses of the futexes on which `thread` sleeps, but for those that are private to its process.

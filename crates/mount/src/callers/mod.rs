@@ -4,6 +4,7 @@ pub mod checks;
 pub mod descriptors;
 pub mod dialects;
 pub mod futexes;
+pub mod holders;
 mod kept;
 pub mod priority;
 pub mod procfs;

@@ -152,6 +152,11 @@ pub(crate) fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>
     Some(bytes)
 }
 
+/// The processes, threads or descriptors that `dir` lists.
+pub(super) fn numbers_in(dir: &str) -> impl Iterator<Item = u32> + use<> {
+    std::fs::read_dir(dir).into_iter().flatten().filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
+}
+
 /// See [`Kernel::has_run`](allmend_fuse::Kernel::has_run). A reply makes its thread runnable before our write returns. So
 /// it has run once it sleeps again, or is gone, or has had a whole tick on a processor.
 ///

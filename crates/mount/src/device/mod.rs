@@ -411,6 +411,10 @@ impl Kernel for Device {
         self.own_calls.hold_pages(inode, parts, only_user).boxed_local()
     }
 
+    fn held_files(&self) -> LocalBoxFuture<'static, BTreeSet<u64>> {
+        self.own_calls.held_files().boxed_local()
+    }
+
     fn has_futexes(&self) -> bool {
         true
     }

@@ -30,7 +30,7 @@ use super::held_pages::{GROUP, Pipe};
 use super::waker;
 use crate::apart::{ClosedApart, apart};
 use crate::callers::descriptors::has_write_lease;
-use crate::callers::futexes;
+use crate::callers::{futexes, holders};
 use crate::mountpoint::spare::clone_mount;
 use crate::mountpoint::{Connection, MountTable};
 use crate::threads::{OWN_CALLS, spawn_blocking};
@@ -263,6 +263,12 @@ impl OwnCalls {
         };
         self.spawn(hold)
             .map(|(_, held)| held.map(|(pipe, lengths)| Holding { pages: Box::new(pipe), lengths }))
+    }
+
+    /// See [`Kernel::held_files`](allmend_fuse::Kernel::held_files).
+    pub fn held_files(&self) -> impl Future<Output = BTreeSet<u64>> + use<> {
+        self.spawn(|shared| Some(holders::files(shared.connection)))
+            .map(|(_, files)| files.unwrap_or_default())
     }
 
     /// See [`Kernel::futex_waits`](allmend_fuse::Kernel::futex_waits).

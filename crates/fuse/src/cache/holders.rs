@@ -1,0 +1,44 @@
+//! Finding out whether programs hold files that have been removed. That the kernel has an inode proves no use, since it keeps
+//! them for its cache and for watches. So the node looks at the programs.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep_until};
+use allmend_format::FileId;
+
+use super::Cache;
+
+/// A search looks at every descriptor of the machine. The pause after it is so many times as long, up to a limit.
+const PAUSE_PER_SEARCH: u32 = 10;
+const PAUSE_MAX: Duration = Duration::from_millis(300);
+
+/// The last search, which answers all who had asked before it began.
+#[derive(Default)]
+pub struct Holders(tokio::sync::Mutex<Search>);
+
+#[derive(Default)]
+struct Search {
+    began: Instant,
+    next_at: Instant,
+    found: BTreeSet<u64>,
+}
+
+impl Cache {
+    /// See [`KernelCache::held_among`](allmend_fs::KernelCache::held_among).
+    pub(super) async fn find_held(&self, mut files: Vec<FileId>) -> Vec<FileId> {
+        files.retain(|file| self.file(*file).is_some());
+        if files.is_empty() {
+            return files;
+        }
+        let (asked_at, mut last) = (now(), self.holders.0.lock().await);
+        if last.began <= asked_at {
+            sleep_until(last.next_at).await;
+            let (began, found) = (now(), self.kernel.held_files().await);
+            *last =
+                Search { began, next_at: now() + PAUSE_MAX.min(began.elapsed() * PAUSE_PER_SEARCH), found };
+        }
+        files.retain(|file| last.found.contains(&file.block().0));
+        files
+    }
+}
