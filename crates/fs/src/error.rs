@@ -65,6 +65,8 @@ pub enum Error {
     TooManyQuotas,
     #[error("not every node could be told")]
     NotPublished,
+    #[error("another node has given an answer that makes no sense")]
+    Unanswered,
     #[error("the volume lacks the feature {0}")]
     FeatureOff(Feature),
     /// A transaction was refused, and its call makes room and starts again. No caller sees this.
@@ -139,6 +141,7 @@ impl Error {
             Self::QuotaBusy => libc::EBUSY,
             Self::TooManyQuotas => libc::ERANGE,
             Self::NotPublished => libc::EAGAIN,
+            Self::Unanswered => libc::EIO,
             Self::FeatureOff(_) => libc::ENOPKG,
             Self::TooManyLocks => libc::ENOLCK,
             Self::NoTrustee => libc::EBUSY,

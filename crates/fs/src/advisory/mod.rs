@@ -237,7 +237,7 @@ impl Fs {
         let asked = self.toward_other_nodes(file, claim);
         let ask = async |node| {
             let answer: Option<Option<Claim>> =
-                self.unless_unrecoverable(node, self.ask(node, OBSTACLE, &(file, &asked))).await?;
+                self.unless_unrecoverable(node, self.ask_for_sure(node, OBSTACLE, &(file, &asked))).await??;
             if answer.is_none() {
                 reached("a node's advisory locks ended with it");
             }

@@ -58,11 +58,11 @@ impl Fs {
         // A silent node keeps the lock here for seconds, and with it the buffer. A loss is told to the file's writers.
         _ = Box::pin(self.write_back(file)).await;
         let nodes = self.locks.pinners(file.guard()).await?;
-        let runs = |node| self.ask::<bool>(node, peers::RUNS, &file.id);
-        let answers = join_all(nodes.into_iter().map(runs));
+        let runs = |node| self.ask_for_sure(node, peers::RUNS, &file.id);
+        let answers = try_join_all(nodes.into_iter().map(runs));
         tokio::select! {
             biased;
-            answers = answers => if answers.contains(&Some(true)) { Err(Error::Running) } else { Ok(()) },
+            answers = answers => if answers?.contains(&Some(true)) { Err(Error::Running) } else { Ok(()) },
             stopped = self.cluster.stopped() => Err(stopped.into()),
         }
     }
@@ -78,8 +78,8 @@ impl Fs {
         }
         let nodes = self.locks.holders(Lock::Presence(file.id.block()).key()).await?;
         let writes = async |node| {
-            let answer = self.ask(node, peers::WRITES, &file.id);
-            matches!(self.unless_unrecoverable(node, answer).await, Ok(Some(true)))
+            let answer = self.ask_for_sure(node, peers::WRITES, &file.id);
+            matches!(self.unless_unrecoverable(node, answer).await, Ok(Ok(Some(true)) | Err(_)))
         };
         let answers = tokio::select! {
             biased;

@@ -61,15 +61,18 @@ impl Growth {
     async fn tell_openers(self, fs: &Fs) -> Result<()> {
         let Some((file, size, openers)) = self.0 else { return Ok(()) };
         let tell = async |node| {
-            if fs.ask::<bool>(node, peers::EXTENDED, &(file, size)).await != Some(true) {
+            if fs.ask_for_sure(node, peers::EXTENDED, &(file, size)).await? != Some(true) {
                 openers.nodes.borrow_mut().retain(|opener| *opener != node);
             }
+            Ok(())
         };
         let (nodes, in_trust) =
             (openers.nodes.borrow().clone(), fs.extend_in_trust(fs.cluster.me(), file, size));
         tokio::select! {
             biased;
-            _ = join(join_all(nodes.into_iter().map(tell)), in_trust) => {}
+            (told, _) = join(join_all(nodes.into_iter().map(tell)), in_trust) => {
+                told.into_iter().collect::<Result<()>>()?
+            }
             stopped = fs.cluster.stopped() => return Err(stopped.into()),
         }
         openers.size.update(|reached| reached.max(size));

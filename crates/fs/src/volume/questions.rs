@@ -5,6 +5,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_cluster::Channel;
+use allmend_env::timeout;
 use allmend_format::NodeId;
 use futures::FutureExt;
 use serde::Serialize;
@@ -12,9 +13,13 @@ use serde::de::DeserializeOwned;
 
 use super::Volume;
 use crate::peers::encode;
+use crate::{Error, Result};
 
 /// How often a caller looks whether a first connection has been made.
 const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// A node whose file system has ended gives empty answers for the moment until it has left the view.
+const GOING_MAX: Duration = Duration::from_secs(30);
 
 impl Volume {
     /// Every node in the view, whatever its standing.
@@ -33,7 +38,23 @@ impl Volume {
         postcard::from_bytes(&answer).ok()
     }
 
-    /// The same for a question that came with this `version` of the protocol. `None` too if `node` is older.
+    /// The same where silence would pass for a "no". `None` only if `node` has gone, and an error for what makes no sense.
+    pub(crate) async fn ask_for_sure<A: DeserializeOwned>(
+        &self,
+        node: NodeId,
+        channel: Channel,
+        question: &impl Serialize,
+    ) -> Result<Option<A>> {
+        let Ok(answer) = self.cluster.call(node, channel, encode(question)).await else { return Ok(None) };
+        if let Ok(answer) = postcard::from_bytes(&answer) {
+            return Ok(Some(answer));
+        }
+        let mut views = self.cluster.views();
+        let has_gone = timeout(GOING_MAX, views.wait_for(|view| view.standing(node).is_none())).await;
+        if matches!(has_gone, Ok(Ok(_))) { Ok(None) } else { Err(Error::Unanswered) }
+    }
+
+    /// [`Volume::ask`], for a question that came with this `version` of the protocol. `None` too if `node` is older.
     pub(crate) async fn ask_since<A: DeserializeOwned>(
         &self,
         version: u16,

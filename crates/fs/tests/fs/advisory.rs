@@ -345,3 +345,18 @@ fn a_user_can_hold_only_so_many_locks_and_takes_none_from_another() {
         rig.mount().await.run(work).await;
     });
 }
+
+#[test]
+fn no_lock_is_granted_while_its_holder_gives_answers_that_make_no_sense() {
+    const OBSTACLE: allmend_cluster::Channel = allmend_cluster::Channel(30);
+    on_volume(256 * MIB, async |rig| {
+        let (one, other, file) = two_nodes(rig).await;
+        let handle = hold(&one, file, flock(1, Mode::Exclusive)).await;
+        one.run(async |fs| fs.cluster().serve(OBSTACLE, |_, _| Box::pin(async { bytes::Bytes::new() })))
+            .await;
+        let take =
+            async move |fs: &Fs| fs.try_lock(&fs.open(file).await?.0, &flock(1, Mode::Exclusive)).await;
+        assert!(matches!(other.run(take).await, Err(Error::Unanswered)));
+        one.run(async move |_| drop(handle)).await;
+    });
+}

@@ -153,7 +153,7 @@ impl Fs {
             let is_excused = |standing: Standing| wait_for == WaitFor::Living && standing.is_silent();
             tokio::select! {
                 biased;
-                has_read = self.ask(node, QUOTAS_CHANGED, &()) => has_read.unwrap_or(true),
+                has_read = self.ask_for_sure(node, QUOTAS_CHANGED, &()) => has_read.is_ok_and(|it| it != Some(false)),
                 _ = views.wait_for(|view| view.standing(node).is_none_or(is_excused)) => true,
             }
         };
