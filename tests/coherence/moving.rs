@@ -687,3 +687,24 @@ fn the_parent_of_a_moved_directory_can_be_reached_while_its_old_parent_is_busy()
         assert_eq!(published, Ok(()), "the parent is out of reach");
     });
 }
+
+#[test]
+fn a_directory_that_was_entered_during_a_long_rename_is_followed_although_its_mover_dies() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p old/dir new");
+    farm.node(0).set_failpoints("fs.move.intended hold");
+    let dir = thread::scope(|scope| {
+        scope.spawn(|| fs::rename(farm.path(0, "old/dir"), farm.path(0, "new/dir")).unwrap_err());
+        farm.node(0).wait_for_failpoint("fs.move.intended");
+        let dir = enter(&farm, "old/dir");
+        thread::sleep(Duration::from_secs(6));
+        farm.node(0).set_failpoints("fs.move.before_announcing hold");
+        farm.node(0).wait_for_failpoint("fs.move.before_announcing");
+        File::open(farm.path(0, "")).unwrap().sync_all().unwrap();
+        farm.node(0).kill();
+        dir
+    });
+    wait_until("the kernel to follow", || path_of(&dir) == farm.path(1, "new/dir"));
+    drop(dir);
+    farm.finish();
+}

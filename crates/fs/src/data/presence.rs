@@ -11,24 +11,22 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_cluster::{Member, Standing};
-use allmend_env::{Instant, Task, failpoint, now, reached, spawn, timeout};
+use allmend_env::{Task, failpoint, reached, spawn, timeout};
 use allmend_format::FileId;
 use allmend_locks::{Mode, Pin};
 use rustc_hash::FxHashMap;
 
 use crate::{Fs, Lock};
 
-/// How long before a mover is missed it may have told of its intention, and how many arrivals are remembered for that.
-const MOVING_MAX: Duration = Duration::from_secs(5);
+/// How many arrivals are remembered, for a mover that dies. No time bounds that, since its rename may have waited for long.
 const ARRIVALS_MAX: usize = 1024;
 
-/// How long a lock waits for its node to be registered: as long as a mover waits for a node that is. After that the node counts
-/// as slow, and catches up by itself.
+/// How long a lock waits for its node to be registered. After that the node counts as slow, and catches up by itself.
 const REGISTERING_MAX: Duration = Duration::from_millis(500);
 
-/// The directories in which this node has lately become present, and when.
+/// The directories in which this node has last become present.
 #[derive(Default)]
-pub(crate) struct Arrivals(RefCell<VecDeque<(Instant, FileId)>>);
+pub(crate) struct Arrivals(RefCell<VecDeque<FileId>>);
 
 /// The directories in which only their locks vouch for this node's presence.
 #[derive(Default)]
@@ -127,24 +125,21 @@ impl Fs {
         if arrivals.len() == ARRIVALS_MAX {
             arrivals.pop_front();
         }
-        arrivals.push_back((now(), dir));
+        arrivals.push_back(dir);
     }
 
     /// A mover tells of its intention to those who are present then. If it dies in the middle of the move, one that has
     /// come in between has heard nothing, and may have caught up too soon. Runs for as long as the node does.
     pub(crate) async fn catch_up_after_deaths(self: Rc<Self>) {
-        let (mut views, mut first_doubt) = (self.cluster.views(), None);
+        let mut views = self.cluster.views();
         let mut before = views.borrow_and_update().clone();
         while views.changed().await.is_ok() {
             let view = views.borrow_and_update().clone();
             let is_dead = |it: &Member| it.standing != Standing::Leaving;
-            let since = first_doubt.unwrap_or(now());
             if let Some(kernel) = self.kernel_cache().filter(|_| before.gone_in(&view).any(is_dead)) {
                 let arrivals = self.arrivals.0.borrow().clone();
-                let recent = arrivals.iter().filter(|(when, _)| *when + MOVING_MAX >= since);
-                recent.for_each(|(_, dir)| kernel.catch_up_on(*dir));
+                arrivals.into_iter().filter(|dir| kernel.knows(*dir)).for_each(|dir| kernel.catch_up_on(dir));
             }
-            first_doubt = view.members.iter().any(|member| member.standing.is_silent()).then_some(since);
             before = view;
         }
     }

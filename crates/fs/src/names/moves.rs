@@ -69,6 +69,7 @@ impl Fs {
         if !self.locks.is_unheard_of(Lock::File(dir).key()) {
             self.tell_all(dir, peers::MOVING, peers::encode(&dir)).await;
         }
+        failpoint("fs.move.intended").await;
     }
 
     /// Tells the other nodes that a directory has come to `place`. The caller must hold no lock, since they will look.
