@@ -483,6 +483,10 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Before Linux 6.16, a queued page overwrote another node's write](bugs/queued-page-overwrote-a-write.md)
 - [A second of read errors on the table of bad sectors stopped every node](bugs/read-error-on-bad-sector-table-stops-all.md)
 - [Calls that are refused do harm](bugs/refused-calls-do-harm.md)
+- [A node missed a directory's move for good](bugs/a-newcomer-missed-a-long-rename.md)
+- [An answer that made no sense was taken for a "no"](bugs/nonsense-was-taken-for-a-no.md)
+- [A free lock, and a `fallocate` on a leaving node, said `EINTR`](bugs/two-calls-said-eintr-without-cause.md)
+- [A second link of an `O_TMPFILE` said `ENOENT`](bugs/a-second-link-of-an-unnamed-file-failed.md)
 - [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)
 - [A rename that failed detached the mounts in its target](bugs/a-failed-rename-detached-mounts.md)
 - [A resumed listing showed deleted names](bugs/a-resumed-listing-was-stale.md)

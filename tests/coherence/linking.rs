@@ -156,3 +156,17 @@ fn a_files_other_names_obey_sticky_directories_and_leave_no_inodes_behind() {
     wait_until("the stand-ins to be forgotten", || inodes() <= before + 2);
     farm.finish();
 }
+
+#[test]
+fn a_file_that_was_made_without_a_name_can_be_given_two() {
+    use rustix::fs::{AtFlags, CWD, OFlags, fstat, linkat, open};
+    let farm = Farm::new(1);
+    farm.shell("mkdir 0/dir");
+    for dir in ["", "dir"].map(|dir| farm.path(0, dir)) {
+        let file = open(&dir, OFlags::TMPFILE | OFlags::RDWR, 0o600.into()).unwrap();
+        let link = |name| linkat(&file, "", CWD, dir.join(name), AtFlags::EMPTY_PATH);
+        assert_eq!(["first", "second"].map(link), [Ok(()); 2]);
+        assert_eq!(fstat(&file).unwrap().st_nlink, 2);
+    }
+    farm.finish();
+}

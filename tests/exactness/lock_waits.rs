@@ -60,3 +60,13 @@ fn a_wait_outlasts_the_close_of_a_copy_though_the_node_cannot_see_its_caller() {
         assert_eq!(wait_beside_a_close(Kind::NoPtrace, false), (Ok(()), true), "it was refused");
     });
 }
+
+#[test]
+fn a_lock_that_is_free_is_granted_in_spite_of_a_signal() {
+    let farm = crate::common::Farm::new(1);
+    farm.node(0).set_failpoints("fs.advisory.after_survey sleep:30");
+    let script = "import ctypes, os, signal as s; fd = os.open('0/lock', os.O_CREAT); s.signal(s.SIGALRM, lambda *_: 0)
+flock = ctypes.CDLL(None).flock; s.setitimer(0, 0.005, 0.005); outcome = flock(fd, 2); s.setitimer(0, 0); print(outcome)";
+    assert_eq!(farm.shell(&format!("python3 -c \"{script}\"")), "0\n");
+    farm.finish();
+}

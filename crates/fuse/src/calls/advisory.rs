@@ -9,8 +9,11 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
+use allmend_env::timeout;
 use allmend_fs::{Claim, Locker, Mode};
+use futures::TryFutureExt;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 use tokio::sync::oneshot;
@@ -20,6 +23,9 @@ use crate::cache::count;
 use crate::protocol::abi::{self, FileLock, LockIn, Opcode};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
+
+/// How long a signal waits for the other nodes to say whether a lock is free. It may be a fatal one.
+const LAST_TRY_MAX: Duration = Duration::from_millis(700);
 
 /// A handle, and the owner of a lock.
 type Asker = (u64, u64);
@@ -124,7 +130,16 @@ impl Adapter {
                     }
                     save.await
                 };
-                return self.lock_waits.run(request.header.unique, prepare, wait).await;
+                let is_saved = Cell::new(false);
+                let prepare = prepare.inspect_ok(|()| is_saved.set(true));
+                return match self.lock_waits.run(request.header.unique, prepare, wait).await {
+                    // It may have been waiting only for messages. A lock that is free is granted in spite of a signal.
+                    Err(Errno::INTR) if is_saved.get() && !self.interrupts.is_abandoned(request) => {
+                        let last_try = timeout(LAST_TRY_MAX, self.fs.try_lock(&open.handle, &claim)).await;
+                        matches!(last_try, Ok(Ok(true))).then_some(()).ok_or(Errno::INTR)
+                    }
+                    outcome => outcome,
+                };
             }
             save.await?;
             self.fs.try_lock(&open.handle, &claim).await.map_err(errno)?.then_some(()).ok_or(Errno::AGAIN)
