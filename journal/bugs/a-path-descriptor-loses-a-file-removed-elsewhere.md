@@ -26,6 +26,9 @@ It also needs Linux 6.18, costs the kernel its inode of every file that another 
 Each sweep first asks all nodes which of its orphans their programs hold (`fs/src/held.rs`). A node whose kernel has such an inode looks through the descriptors and the working and root directories in `/proc`.
 A file that is held counts as open, and is asked about again within 4 s. The answer takes no lock and leaves no state, so an adopter or a successor needs nothing more. A watch or a cached inode holds nothing.
 
+The first version asked nobody about a file whose lock no other node had wanted. But a directory's owner answers lookups without that lock. It showed when the new tests also passed on the old program:
+the same mistake had been ending such a file's grace. The owner now notes what it has shown.
+
 | Not built | Why |
 |---|---|
 | Let each lookup register, and send `FUSE_NOTIFY_DELETE` | That ends a watch only while the dentry is still hashed, and any lookup of the name unhashes it. It also waits for the directory's lock, and can then hit the name's next file. |

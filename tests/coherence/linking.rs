@@ -164,6 +164,10 @@ fn a_file_that_was_made_without_a_name_can_be_given_two() {
     farm.shell("mkdir 0/dir");
     for dir in ["", "dir"].map(|dir| farm.path(0, dir)) {
         let file = open(&dir, OFlags::TMPFILE | OFlags::RDWR, 0o600.into()).unwrap();
+        // It takes a file whose attributes have had time to settle.
+        rustix::io::write(&file, b"frame").and_then(|_| rustix::fs::fsync(&file)).unwrap();
+        fstat(&file).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(500));
         let link = |name| linkat(&file, "", CWD, dir.join(name), AtFlags::EMPTY_PATH);
         assert_eq!(["first", "second"].map(link), [Ok(()); 2]);
         assert_eq!(fstat(&file).unwrap().st_nlink, 2);

@@ -46,7 +46,7 @@ impl Fs {
     pub(crate) async fn find_holders(&self, mut orphans: Vec<FileId>) {
         self.held.files.borrow_mut().retain(|file| self.ledger.borrow().lists(*file));
         orphans.retain(|file| self.ledger.borrow().lists(*file));
-        let is_heard_of = |file: &FileId| !self.locks.is_unheard_of(Lock::File(*file).key());
+        let is_heard_of = |file: &FileId| self.may_be_known_elsewhere(*file);
         let (heard_of, members) =
             (Vec::from_iter(orphans.iter().copied().filter(is_heard_of)), self.members());
         if !heard_of.is_empty() {
@@ -63,6 +63,12 @@ impl Fs {
             orphans.iter().for_each(|file| _ = held.remove(file));
         }
         held.extend(answers.into_iter().flatten().flatten());
+    }
+
+    /// Whether another node's kernel may have an inode for `file`.
+    pub(crate) fn may_be_known_elsewhere(&self, file: FileId) -> bool {
+        !self.locks.is_unheard_of(Lock::File(file).key())
+            || self.inodes.borrow().get(&file).is_none_or(|inode| inode.was_shown.get())
     }
 
     /// `None` if `node` is silent or slow.

@@ -54,7 +54,7 @@ impl Fs {
     /// is left to use its grace. Freed before the next checkpoint, it costs neither a write of its inode nor a tombstone.
     pub fn note_forgotten(&self, file: FileId) {
         self.orphans.reprieves.end_all(file);
-        if self.journal.never_home(file.block()) && self.locks.is_unheard_of(Lock::File(file).key()) {
+        if self.journal.never_home(file.block()) && !self.may_be_known_elsewhere(file) {
             self.orphans.end_grace(file);
         }
     }
