@@ -199,7 +199,7 @@ fn a_rename_that_is_refused_leaves_the_directory_in_its_way_its_path() {
 
 /// Has `node` remove a file of its own, and waits until that is freed, and so all that it has removed before.
 fn await_sweep(farm: &Farm, node: usize) {
-    farm.shell(&format!("touch {node}/decoy"));
+    farm.shell(&format!("touch {node}/decoy; cat {}/decoy", 1 - node));
     unseen(|| {
         let decoy = sys::open(farm.path(1 - node, "decoy"), OFlags::PATH, 0.into()).unwrap();
         fs::remove_file(farm.path(node, "decoy")).unwrap();

@@ -91,17 +91,17 @@ fn umount_returns_only_when_the_last_changes_are_durable() {
 #[test]
 fn a_fallocate_that_a_leaving_node_cuts_short_is_not_told_of_a_signal() {
     use rustix::fs::{FallocateFlags as How, fallocate};
-    let farm = Farm::new(2);
-    let (node, other) = (farm.node(0), farm.node(1));
+    let farm = Farm::new(1);
+    let node = farm.node(0);
     let file = std::fs::File::create(farm.path(0, "file")).unwrap();
-    farm.shell("seq 9000 >> 1/file");
-    other.set_failpoints("fs.handoff.before_write_back hold");
+    farm.shell("seq 9000 >> 0/file");
+    node.set_failpoints("fuse.allocate.before_change hold");
     let outcome = std::thread::scope(|scope| {
         let call = scope.spawn(|| fallocate(&file, How::PUNCH_HOLE | How::KEEP_SIZE, 100, 100));
-        other.wait_for_failpoint("fs.handoff.before_write_back");
+        node.wait_for_failpoint("fuse.allocate.before_change");
         scope.spawn(|| node.terminate());
         crate::common::wait_until("the node to refuse calls", || rustix::fs::fstatfs(&file).is_err());
-        other.set_failpoints("");
+        node.set_failpoints("");
         call.join().unwrap()
     });
     assert_eq!(outcome, Err(rustix::io::Errno::NOTCONN));
