@@ -234,12 +234,16 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [A crash left synced blocks without checksums](bugs/a-crash-left-synced-blocks-without-sums.md)
 - [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)
 - [A job went on without the lock or the stores that it had inherited](bugs/a-job-outlived-an-inherited-lock.md)
 - [A barred script's `su` went on without the lock](bugs/a-barred-scripts-su-went-on.md)
 - [A job was barred for a lock that it had let go](bugs/a-released-lock-barred-its-job.md)
 - [A node that had just stopped read around its own write](bugs/a-stopped-node-read-around-its-own-write.md)
 - [A punch stored a garbled read, and gave it a checksum](bugs/a-punch-stored-a-garbled-read.md)
+- [A report of `fsck` left out files to restore, and named deleted ones](bugs/a-report-named-the-wrong-files.md)
+- [A lost write of an inode gave a small file's old bytes](bugs/a-lost-write-of-an-inode-gave-old-bytes.md)
+- [One damaged block, or a killed `check-disk`, locked the operator out](bugs/tools-locked-the-operator-out.md)
 - [A scrub hung on bad sectors, and named only three](bugs/a-scrub-hung-on-bad-sectors.md)
 - [A scrub said "no damage was found" of what it had never looked at](bugs/a-scrub-called-damage-sound.md)
 - [A 32-bit program's call was taken for another, and its read or append was lost](bugs/a-32-bit-call-was-taken-for-another.md)

@@ -20,4 +20,12 @@ reservation key, which the disk lists however damaged the volume is, and the too
 ## Cost
 
 After a loss of power the tools wait as long as the nodes would have. Such a key has 36 random bits, not 56. One key in 16,384 of an earlier release seems to state a
-time, and a tool then waits longer if that node is silent; `allmend fence` ends the wait. A tool that reaches neither the nodes nor their heartbeats still takes them for dead.
+time, and a tool then waits longer if that node is silent; `allmend fence` ends the wait.
+
+## Silence was still taken for death
+
+A review found that a tool which reaches neither a node nor its heartbeat went on after the timeout. So `mkfs --force` wiped the volume of a paused node, and `check-disk` reset its LUN.
+Both now refuse while a tenant is unfenced, has its key, and its port does not refuse (`check_all_have_ended`). A machine without power looks just the same, and a volume
+may be too damaged for `fsck` to fence it, so `--assume-dead` is the way out. Test: `a_paused_node_keeps_the_trials_and_mkfs_out_and_a_dead_one_does_not`.
+
+`fsck` still fences such a node. It must work after a blackout, and does only what any new mount would do: nothing that was confirmed is lost.

@@ -36,7 +36,7 @@ To redirect them to new blocks would keep every sum known, but fragments files a
 | Keep new sums in memory until the close, so that a block pays once (counted) | 200 on the first pass, then 100 |
 | **Also, a second overwrite in one item lifts all of it into memory** (measured) | 102 |
 
-Sums in memory still verify reads, so only a crash widens what is unknown. A stream that overwrites lifts 32 MiB ahead for the same reason.
+The last was built first, and a stream lifted 32 MiB ahead. But [a crash then left synced blocks without sums](../bugs/a-crash-left-synced-blocks-without-sums.md), so the second has taken its place.
 
 An append rewrites the last block too, and logs must not pay for that. So a sum covers only what is under the size, and those bytes are the same however the write is torn.
 They are padded with zeros, so an extension by `fallocate` changes no sum. A truncate reads the block that it cuts, and sums what is left: to leave that unknown would have

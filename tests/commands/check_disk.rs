@@ -71,6 +71,44 @@ fn a_signal_during_the_trials_leaves_no_reservation_behind() {
 }
 
 #[test]
+fn trials_that_are_killed_with_the_table_full_keep_nobody_out_and_the_next_clear_up() {
+    for next in ["mount", "fsck", "check-disk", "mkfs"] {
+        let farm = Farm::unformatted(Setup::default());
+        if matches!(next, "mount" | "fsck") {
+            farm.must(["mkfs", &farm.url()]);
+        }
+        let before = state_of(&farm);
+        tell_disk(&farm, &["faults", "latency_us=20000"]);
+        let check = farm.start(allmend(["check-disk", &farm.url(), "--nodes", "2000"]));
+        wait_until("some made-up registrations", || state_of(&farm).1.len() > 8);
+        check.kill();
+        tell_disk(&farm, &["faults", "latency_us=0"]);
+        tell_disk(&farm, &["faults", &format!("registrations_max={}", state_of(&farm).1.len())]);
+        match next {
+            "mount" => drop(farm.mount(0)),
+            _ => drop(farm.must([next, &farm.url()])),
+        }
+        assert!(next != "check-disk" || state_of(&farm) == before);
+    }
+}
+
+#[test]
+fn a_paused_node_keeps_the_trials_and_mkfs_out_and_a_dead_one_does_not() {
+    let farm = Farm::new(1);
+    fs::write(farm.path(0, "frame"), "pixels").unwrap();
+    farm.node(0).signal(Signal::STOP);
+    for command in ["check-disk", "mkfs"] {
+        farm.run([command, &farm.url(), "--force"]).expect_refusal("is mounted by");
+    }
+    farm.node(0).signal(Signal::CONT);
+    assert_eq!(fs::read(farm.path(0, "frame")).unwrap(), b"pixels");
+    farm.node(0).kill();
+    farm.must(["mkfs", &farm.url(), "--force"]);
+    farm.mount(0).signal(Signal::STOP);
+    farm.must(["mkfs", &farm.url(), "--force", "--assume-dead"]);
+}
+
+#[test]
 fn it_says_how_many_nodes_the_registrations_allow() {
     let farm = Farm::with(0, two_controllers());
     tell_disk(&farm, &["faults", "registrations_max=128"]);

@@ -90,3 +90,60 @@ fn root_can_remove_or_replace_a_damaged_file_while_the_volume_is_mounted() {
     assert_eq!(farm.shell("cat 0/lost+found/* 0/shot/*"), "kept\nagain\nnew\n");
     farm.finish();
 }
+
+#[test]
+fn a_repair_restores_the_superblock_of_the_volume_that_is_named_and_of_no_other() {
+    let farm = Farm::new(0);
+    let status = farm.must(["status", &farm.url()]);
+    let volume = &status.split_once("volume ").unwrap().1[..32];
+    wipe(&farm, BlockAddr(0));
+    farm.run(["fsck", &farm.url(), "--repair", "--volume", &"1".repeat(32)]).expect_refusal("--volume names");
+    assert_eq!(exit_code(&farm, &["--repair", "--volume", volume]), Some(1));
+    assert_eq!(exit_code(&farm, &["--volume", volume]), Some(0));
+}
+
+#[test]
+fn a_repair_gives_every_name_that_it_removes() {
+    let (farm, paths) = (Farm::new(1), ["drafts/hero", "drafts/twin", "final"]);
+    farm.shell(&format!(
+        "cd {} && mkdir drafts && echo scene > final && ln final drafts/hero && ln final drafts/twin",
+        farm.path(0, "").display()
+    ));
+    let inode = fs::metadata(farm.path(0, "final")).unwrap().ino();
+    farm.unmount_all();
+    wipe(&farm, BlockAddr(inode));
+    for flags in [&[][..], &["--repair"]] {
+        let output = farm.run(["fsck", &farm.url()].iter().chain(flags)).output;
+        assert!(paths.iter().all(|path| output.contains(&format!("(/{path})"))), "{output}");
+    }
+}
+
+#[test]
+fn the_data_of_a_deleted_file_is_not_called_damaged() {
+    let farm = Farm::new(1);
+    fs::write(farm.path(0, "scratch"), [7; 20_000]).unwrap();
+    farm.unmount_all();
+    let block = crate::common::first_block_of(&farm, "/scratch");
+    let node = farm.mount(0);
+    let _open = fs::File::open(node.path("scratch")).unwrap();
+    fs::remove_file(node.path("scratch")).unwrap();
+    fs::File::open(node.root()).unwrap().sync_all().unwrap();
+    node.kill();
+    wipe(&farm, block);
+    assert!(farm.must(["fsck", &farm.url(), "--data"]).contains("1 orphans"));
+}
+
+#[test]
+fn a_machine_whose_last_slot_has_a_damaged_ledger_mounts_in_another() {
+    let farm = Farm::new(1);
+    fs::write(farm.path(0, "frame"), "pixels").unwrap();
+    farm.unmount_all();
+    let superblock = allmend_env::block_on(async {
+        let disk = allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
+        allmend_fs::read_superblock(&disk).await.unwrap()
+    });
+    wipe(&farm, superblock.ledger_page(allmend_format::Slot(0), 0));
+    assert_eq!(fs::read(farm.mount(0).path("frame")).unwrap(), b"pixels");
+    farm.unmount_all();
+    assert_eq!(exit_code(&farm, &["--repair"]), Some(1));
+}

@@ -37,6 +37,11 @@ pub struct Args {
     // nobody. Turn it on once nothing uses the LUN. See `journal/decisions/proving-a-fence.md`.
     #[arg(long)]
     force: bool,
+    /// Take the nodes for dead that neither answer nor write their heartbeats.
+    // It is for a volume whose machines have lost power; there is nothing to measure. Off, since a paused node looks
+    // the same. Turn it on once you know that they are off. See `journal/bugs/tools-take-a-mounted-volume.md`.
+    #[arg(long)]
+    assume_dead: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -44,6 +49,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let disk = args.disk.connect_and_warn().await?;
         let claims_enough = show(&allmend_cluster::read_claims(&disk).await?);
         let trials = async {
+            if !args.assume_dead {
+                allmend_fs::refuse_silent_nodes(&disk).await?;
+            }
             check_unused(&disk, args.force).await?;
             let trials = allmend_cluster::run_trials(&disk, args.nodes.unwrap_or(NODES_TRIED).into());
             anyhow::Ok(finish_despite_a_signal(trials).await??)
@@ -70,7 +78,7 @@ async fn finish_despite_a_signal<T>(trials: impl Future<Output = T>) -> Result<T
     tokio::select! {
         outcome = trials => Ok(outcome),
         () = second_signal => bail!(
-            "interrupted; if the disk is for other software, clear its reservation, which keeps that from writing"
+            "interrupted; run this again to clear its reservation, which keeps other software from writing"
         ),
     }
 }

@@ -29,7 +29,7 @@ pub struct DiskArgs {
     // It stops a wrong portal from passing for the disk while the right ones are down, for one more read. Off, since
     // only the administrator knows the ID. Turn it on for every lasting mount. See `journal/bugs/two-luns-in-one-url.md`.
     #[arg(long, value_name = "ID", env = "ALLMEND_VOLUME", value_parser = parse_volume)]
-    volume: Option<VolumeId>,
+    pub volume: Option<VolumeId>,
     /// A file with the CHAP secret, as USER:SECRET. If it has a second such line, the disk must prove itself
     /// with that one (mutual CHAP).
     // It keeps users who can reach the disk from reading it or fencing nodes; its cost was not measured. Off, since
@@ -80,6 +80,11 @@ impl DiskArgs {
     /// Opens a new session.
     pub async fn connect(&self) -> anyhow::Result<Disk> {
         self.connect_with(self.writers_options()?).await
+    }
+
+    /// Like [`Self::connect`], for a caller that can do without the first block, and so checks `--volume` itself.
+    pub async fn connect_to_any_volume(&self) -> anyhow::Result<Disk> {
+        Ok(allmend_iscsi::connect(&self.url, self.writers_options()?).await?)
     }
 
     /// Like [`Self::connect`], but says so if the disk is open to every user who can reach it.

@@ -73,12 +73,13 @@ async fn check(args: &Args) -> anyhow::Result<u8> {
         let options = Options {
             repair: args.repair,
             data: args.data,
+            volume: args.disk.volume,
             old_disk_bytes: args.old_size,
             lost_sectors: args.lost_sectors.clone().unwrap_or_default(),
             announce: Some(announce_beside(bar.clone(), args.json)),
             progress: Some(show_on(bar.clone())),
         };
-        anyhow::Ok(allmend_fsck::check(&args.disk.connect().await?, options).await?)
+        anyhow::Ok(allmend_fsck::check(&args.disk.connect_to_any_volume().await?, options).await?)
     };
     let report = tokio::select! {
         report = checking => Some(report),

@@ -30,6 +30,11 @@ pub struct Args {
     // Turn it on once you have checked the URL. See `journal/bugs/tools-take-a-mounted-volume.md`.
     #[arg(long)]
     force: bool,
+    /// Take the nodes for dead that neither answer nor write their heartbeats.
+    // It is for a volume whose machines have lost power; there is nothing to measure. Off, since a paused node looks
+    // the same. Turn it on once you know that they are off. See `journal/bugs/tools-take-a-mounted-volume.md`.
+    #[arg(long)]
+    assume_dead: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -37,6 +42,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let plan = Plan { slots: args.slots, journal_bytes: args.journal_size };
     let superblock = allmend_env::block_on(async {
         let disk = args.disk.connect_and_warn().await?;
+        if args.force && !args.assume_dead {
+            allmend_fs::refuse_silent_nodes(&disk).await.with_context(|| format!("cannot format {url}"))?;
+        }
         allmend_fs::mkfs_for(&disk, plan, args.force, caller())
             .await
             .with_context(|| format!("cannot format {url}"))

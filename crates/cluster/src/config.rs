@@ -21,6 +21,8 @@ pub struct Config {
     pub rejoins: bool,
     /// The name that it shares with the nodes that may lose their power or their network together with it.
     pub rack: Option<String>,
+    /// It will use its slot's ledger, and so takes a slot last in which that looks damaged.
+    pub needs_ledger: bool,
 }
 
 impl Config {

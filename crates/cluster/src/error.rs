@@ -31,6 +31,11 @@ pub enum Error {
     Protocol { node: NodeId, theirs: Protocols, ours: Protocols },
     #[error("the volume is mounted by {0}; unmount it everywhere first")]
     Mounted(String),
+    #[error(
+        "the volume is mounted by {0}, which is silent and may only be paused or cut off; \
+         if it is dead, fence it with `allmend fsck`, or give --assume-dead"
+    )]
+    Silent(String),
     #[error("`allmend fsck` or `allmend mkfs` has the volume to itself; wait for it to end")]
     Exclusive,
     #[error("cannot listen for peers on {address}: {cause}; choose another address with --listen")]
@@ -41,6 +46,8 @@ pub enum Error {
     NoSuchNode(String),
     #[error("the control sector of slot {0} is damaged; stop every node and run `allmend fsck --repair`")]
     DamagedControl(Slot),
+    #[error("the ledger of slot {0} looks damaged; run `allmend scrub`")]
+    DamagedLedger(Slot),
     #[error("the list of members on the disk is damaged; stop every node and run `allmend fsck --repair`")]
     DamagedView,
     #[error(

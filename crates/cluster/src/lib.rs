@@ -29,7 +29,7 @@ pub use admin::exclusive::Exclusive;
 pub use admin::fence::fence_by_order;
 pub use admin::mend::{Mended, Mending};
 pub use admin::mkfs::{check_nobody_beats, format_disk, take_blank_disk};
-pub use admin::mounted::check_nobody_lives;
+pub use admin::mounted::{check_all_have_ended, check_nobody_lives};
 pub use admin::status::{SlotState, SlotStatus, Status, status};
 pub use cluster::Cluster;
 pub use config::{Config, Timing};

@@ -23,17 +23,35 @@ const STATES_PATIENCE: u64 = 0x2fa7;
 const PATIENCE_SHIFT: u32 = 36;
 const PATIENCE_STEPS: u64 = 64;
 
+/// In a key of a disk's trials, bits 36 to 55 hold this number.
+const OF_TRIALS: u64 = 0x3_71a1;
+
 impl ReservationKey {
     /// This key, made to say for how long its owner may be silent, or to say nothing. The disk lists its keys
     /// however damaged the volume is, and to a release that knows nothing of this it is a key like any other.
     #[must_use]
     pub fn with_patience(self, patience: Option<Duration>) -> Self {
         let Some(patience) = patience else {
-            return if self.patience().is_some() { Self(self.0 ^ 1 << 55) } else { self };
+            return if self.patience().is_some() || self.is_of_trials() {
+                Self(self.0 ^ 1 << 55)
+            } else {
+                self
+            };
         };
         let step = (0..PATIENCE_STEPS).find(|step| patience_at(*step) >= patience);
         let field = STATES_PATIENCE * PATIENCE_STEPS + step.unwrap_or(PATIENCE_STEPS - 1);
         Self(self.0 & !(0xf_ffff << PATIENCE_SHIFT) | field << PATIENCE_SHIFT)
+    }
+
+    /// This key, made to say that it only serves to try a disk. No write depends on such a key, so anybody may remove it.
+    #[must_use]
+    pub fn for_trials(self) -> Self {
+        Self(self.0 & !(0xf_ffff << PATIENCE_SHIFT) | OF_TRIALS << PATIENCE_SHIFT)
+    }
+
+    /// See [`Self::for_trials`].
+    pub fn is_of_trials(self) -> bool {
+        self == self.for_trials()
     }
 
     /// The patience that it states, rounded up by at most a quarter.

@@ -82,7 +82,7 @@ pub use export::FileHandles;
 pub use interrupt::{Interrupt, before_acting};
 pub use kernel_cache::{KernelCache, Recall};
 pub use keys::Lock;
-pub use mkfs::{find_occupant, mkfs, mkfs_for, read_either_place, read_superblock};
+pub use mkfs::{find_occupant, mkfs, mkfs_for, read_either_place, read_superblock, refuse_silent_nodes};
 pub use mount::Config;
 pub use names::{Bookmark, LINKS_MAX, NewName, Place};
 pub use permissions::{

@@ -100,6 +100,14 @@ pub async fn mkfs_for(
     Ok(superblock)
 }
 
+/// See [`allmend_cluster::check_all_have_ended`]. The disk may hold anything.
+pub async fn refuse_silent_nodes(disk: &Disk) -> Result<(), VolumeError> {
+    let superblock = read_either_place(disk).await.ok();
+    let planned = || Superblock::plan(disk.capacity_bytes(), Plan::default(), env::random).ok();
+    let Some(layout) = superblock.clone().or_else(planned) else { return Ok(()) };
+    Ok(allmend_cluster::check_all_have_ended(disk, &layout, superblock.as_ref()).await?)
+}
+
 /// What `disk` holds that `mkfs` would destroy only by force, in words. It fails if nodes are running there.
 pub async fn find_occupant(disk: &Disk) -> Result<Option<&'static str>, VolumeError> {
     let layout = Superblock::plan(disk.capacity_bytes(), Plan::default(), env::random)?;

@@ -71,7 +71,8 @@ impl Fs {
         let mounted = Rc::new(RefCell::new(Weak::new()));
         let replay = replayer(disk.clone(), mounted.clone());
         let rejoins = config.cluster.rejoins;
-        let cluster = Cluster::join(disk.clone(), superblock, config.cluster, replay).await?;
+        let joining = allmend_cluster::Config { needs_ledger: true, ..config.cluster };
+        let cluster = Cluster::join(disk.clone(), superblock, joining, replay).await?;
         // The volume may have grown meanwhile. From now on this node is in the view, and is told.
         let superblock = read_durable(&disk).await.inspect_err(|error| cluster.stop(error))?;
         // A repair may have begun, and died.
@@ -210,7 +211,6 @@ impl Fs {
             self.outlast_trusts().await;
             self.turns.begin_leaving();
             let synced = self.sync().await;
-            self.settle_all_sums().await;
             self.turns.outlast_background().await;
             self.sweep_last().await;
             self.lock_waits.outlast_all().await;

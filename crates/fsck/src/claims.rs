@@ -5,6 +5,7 @@
 use allmend_format::{BlockAddr, Extent, Slot};
 
 use crate::census::{Census, FileNumber};
+use crate::finding::Mention;
 use crate::{Problem, Subject};
 
 /// Who claims blocks. Of two rivals, the lower has the better claim.
@@ -95,7 +96,16 @@ impl Census {
             if extent.blocks > 0 {
                 let (winner, loser) = (claim.by().min(furthest.by()), claim.by().max(furthest.by()));
                 let detail = format!("owned by {} and by {}", self.describe(winner), self.describe(loser));
-                self.findings.note(Problem::OwnedTwice, Subject::Blocks(extent), detail);
+                let rivals = [winner, loser].map(|claimant| match claimant {
+                    Claimant::Metadata(file) | Claimant::Data(file) => Some(self[file].id),
+                    Claimant::Retired(_) | Claimant::Pool(_) => None,
+                });
+                self.findings.note_mentioning(
+                    Problem::OwnedTwice,
+                    Subject::Blocks(extent),
+                    detail,
+                    Mention::Rivals(rivals),
+                );
                 if let Claimant::Data(file) = loser {
                     let worth_copying = matches!(winner, Claimant::Data(_));
                     contested.push(Contested { file, extent, worth_copying });

@@ -46,7 +46,9 @@ pub struct Data {
 
 /// What is wrong with all the data of a file, if the check of `volume` is to read that.
 pub(crate) async fn check_all(volume: &Volume, inode: &Block) -> Result<Findings> {
-    let (mut findings, mut next) = (Findings::default(), volume.reads_data.then_some(0));
+    // A file that is deleted, and only waits to be freed, has nothing to lose.
+    let is_deleted = inode.inode().links == 0 && !inode.inode().is_kept();
+    let (mut findings, mut next) = (Findings::default(), (volume.reads_data && !is_deleted).then_some(0));
     while let Some(from) = next {
         let data = Box::pin(check_part(volume, inode, from, PART_BLOCKS, Reader::Fsck)).await?;
         findings.absorb(data.findings);

@@ -134,6 +134,21 @@ pub struct Finding {
     pub path: Option<String>,
     /// What was seen.
     pub detail: String,
+    #[serde(skip)]
+    pub(crate) mention: Mention,
+}
+
+/// What else a finding concerns, and so has to give the path of.
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Mention {
+    Nothing,
+    /// One of the names that a directory has for a file. The subject is either of the two.
+    Name {
+        directory: FileId,
+        file: FileId,
+    },
+    /// The files that claim the blocks.
+    Rivals([Option<FileId>; 2]),
 }
 
 impl fmt::Display for Finding {
@@ -175,9 +190,24 @@ impl Findings {
     }
 
     pub(crate) fn note(&mut self, problem: Problem, subject: impl Into<Subject>, detail: impl fmt::Display) {
-        let subject = subject.into();
+        self.note_mentioning(problem, subject.into(), detail, Mention::Nothing);
+    }
+
+    pub(crate) fn note_mentioning(
+        &mut self,
+        problem: Problem,
+        subject: Subject,
+        detail: impl fmt::Display,
+        mention: Mention,
+    ) {
         if self.count(problem, subject) {
-            self.described.push(Finding { problem, subject, path: None, detail: detail.to_string() });
+            self.described.push(Finding {
+                problem,
+                subject,
+                path: None,
+                detail: detail.to_string(),
+                mention,
+            });
         }
     }
 

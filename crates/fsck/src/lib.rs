@@ -40,7 +40,7 @@ mod volume;
 use std::rc::Rc;
 
 use allmend_device::Disk;
-use allmend_format::{BlockAddr, SuperblockError};
+use allmend_format::{BlockAddr, SuperblockError, VolumeId};
 pub use data::Data;
 pub use finding::{Finding, Findings, Problem, Subject};
 pub use inspect::{Target, inspect};
@@ -71,6 +71,11 @@ pub enum Error {
         "the superblock is damaged and no copy was found; if the disk has been enlarged, give its former size with --old-size, and otherwise restore the volume from a snapshot"
     )]
     NoSuperblock,
+    #[error(
+        "the disk holds {}, but --volume names {expected}; check the URL",
+        found.map_or("no volume".to_owned(), |found| format!("volume {found}"))
+    )]
+    OtherVolume { found: Option<VolumeId>, expected: VolumeId },
     #[error("the volume has grown since the disk had that size; give a later one with --old-size, or none")]
     OutdatedCopy,
     #[error(
@@ -118,6 +123,8 @@ pub struct Options {
     pub repair: bool,
     /// Also read all the files' data, and hold it against its checksums.
     pub data: bool,
+    /// Refuse a disk that holds any other volume.
+    pub volume: Option<VolumeId>,
     /// Where the volume ends, if the disk has been enlarged since. Used only if the first block is damaged.
     pub old_disk_bytes: Option<u64>,
     /// The sectors that a repair may take for lost, if it cannot read them.
@@ -168,8 +175,16 @@ impl Options {
 /// It fails if a node has the volume mounted, and no node can mount it meanwhile.
 pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     let unreadable = Rc::new(Unreadable::new(options.lost_sectors.clone()));
-    let (found, mut report) =
-        (superblock::find(disk, options.old_disk_bytes, &unreadable).await?, Report::default());
+    let found = match (superblock::find(disk, options.old_disk_bytes, &unreadable).await, options.volume) {
+        (Ok(found), Some(expected)) if found.superblock.volume != expected => {
+            return Err(Error::OtherVolume { found: Some(found.superblock.volume), expected });
+        }
+        (Err(Error::Superblock(SuperblockError::NotAllmend)), Some(expected)) => {
+            return Err(Error::OtherVolume { found: None, expected });
+        }
+        (found, _) => found?,
+    };
+    let mut report = Report::default();
     found.note_spoilt(&mut report.found);
     let superblock::Found { superblock, spoilt, doubtful, was_marked } = found;
     // A feature that is unknown here may own blocks, which would be reported as leaks and then freed.

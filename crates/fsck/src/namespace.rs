@@ -11,6 +11,7 @@ use allmend_format::inode::FileKind;
 
 use crate::Problem;
 use crate::census::{Census, FileNumber, Name, hash_in};
+use crate::finding::Mention;
 use crate::volume::Fault;
 
 /// What the names say that each file should be.
@@ -144,6 +145,8 @@ impl Namespace {
 /// The kind of the file that `name` leads to, if it leads to one.
 fn check_name(census: &mut Census, name: Name) -> Option<FileKind> {
     let (id, kind, stated) = (census[name.file].id, census[name.file].kind, name.kind);
+    let directory = census[name.directory].id;
+    let mention = Mention::Name { directory, file: id };
     match (kind, census.missing.get(&name.file).copied()) {
         (Some(kind), _) if kind == stated => {}
         (Some(kind), _) => {
@@ -152,12 +155,13 @@ fn check_name(census: &mut Census, name: Name) -> Option<FileKind> {
         }
         (None, None | Some(Fault::Damaged(Damage::Misplaced))) => {
             let detail = format_args!("it names inode {id:?}, which does not exist");
-            census.blame(name.directory, Problem::DanglingName, detail);
+            census.flawed.insert(name.directory);
+            census.findings.note_mentioning(Problem::DanglingName, directory.into(), detail, mention);
         }
         (None, Some(fault)) => {
             census.flawed.insert(name.directory);
-            let detail = format_args!("{fault}; directory {} names it", census[name.directory].id);
-            census.findings.note(Problem::BadBlock, id, detail.to_string());
+            let detail = format_args!("{fault}; directory {directory} names it");
+            census.findings.note_mentioning(Problem::BadBlock, id.into(), detail, mention);
         }
     }
     kind

@@ -23,10 +23,11 @@ pub(crate) fn runs(blocks: &[Block]) -> impl Iterator<Item = &[Block]> {
     blocks.chunk_by(|left, right| left.addr() + 1 == right.addr()).flat_map(|run| run.chunks(BLOCKS_AT_ONCE))
 }
 
+/// Nothing but the journal knows an inode's version, so the blocks are read back before that lets go of them.
 pub(crate) async fn write_run(ring: &Ring, run: &[Block]) -> Result<()> {
     let mut bytes = Vec::with_capacity(run.len() * BLOCK_BYTES);
     run.iter().for_each(|block| block.seal_into(ring.seal_key, &mut bytes));
-    Ok(ring.disk.write(run[0].addr().offset(), bytes.into()).await?)
+    Ok(ring.disk.write_and_verify(run[0].addr().offset(), bytes.into()).await?)
 }
 
 impl Shared {

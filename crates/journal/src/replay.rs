@@ -150,12 +150,12 @@ async fn write_homes(ring: &Ring, images: &[Block]) -> Result<()> {
 
 /// Writes what the disk will take of a run that it has refused, and names a block that it will not.
 async fn write_singly(ring: &Ring, run: &[Block]) -> Result<()> {
-    let write =
-        async |block: &Block| match ring.disk.write(block.addr().offset(), block.sealed(ring.seal_key)).await
-        {
-            Err(DiskError::Medium(_)) => Err(Error::UnwritableHome { slot: ring.slot, home: block.addr() }),
-            written => Ok(written?),
-        };
+    let write = async |block: &Block| match write_run(ring, std::slice::from_ref(block)).await {
+        Err(Error::Disk(DiskError::Medium(_))) => {
+            Err(Error::UnwritableHome { slot: ring.slot, home: block.addr() })
+        }
+        written => written,
+    };
     join_all(run.iter().map(write)).await.into_iter().collect()
 }
 

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A block that a dead node had overwritten has no checksum until a scrub, so a bit that flips there is read as data.
+"""A block that a dead node had overwritten and synced must have a checksum, or a bit that flips there is read as data.
 
 The control is `closed`: the writer closes the file before its node dies.
 

@@ -4,8 +4,9 @@
 use allmend_device::{Disk, Doubt, Finding, Verdict};
 
 use crate::admin::mkfs::reserve;
-use crate::liveness::registrant::{draw_key, register_key, withdraw};
-use crate::{Error, Result, Timing};
+use crate::liveness::registrant::withdraw;
+use crate::liveness::trial_keys;
+use crate::{Error, Result};
 
 /// How many registrations a disk has room for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,13 +48,17 @@ pub async fn read_claims(disk: &Disk) -> Result<Vec<Finding>> {
 /// reservation as they were. Nobody may be using the disk.
 pub async fn run_trials(disk: &Disk, nodes: usize) -> Result<(Vec<Finding>, Option<Room>)> {
     // A reservation that we took would last for as long as those keys do.
-    if !disk.is_reserved().await? && !disk.read_keys().await?.is_empty() {
+    let left = trial_keys::registered(disk).await?;
+    let is_foreign = |key: &u64| left.iter().all(|it| it.0 != *key);
+    if !disk.is_reserved().await? && disk.read_keys().await?.iter().any(is_foreign) {
         return Err(Error::RegisteredByOthers);
     }
-    let key = register_key(disk, Timing::default()).await?;
+    let key = trial_keys::draw();
+    trial_keys::register_over_them(disk, key).await?;
     let trials = async {
         reserve(disk).await?;
-        let findings = disk.try_fence(draw_key(None).0, Doubt::Everything).await?;
+        trial_keys::remove(disk).await?;
+        let findings = disk.try_fence(trial_keys::draw().0, Doubt::Everything).await?;
         // Without a preemption, nothing could remove so many registrations again.
         if refuse_if_unmet(&findings).is_err() {
             return Ok((findings, None));
@@ -61,7 +66,7 @@ pub async fn run_trials(disk: &Disk, nodes: usize) -> Result<(Vec<Finding>, Opti
         let keys = disk.read_keys().await?;
         let per_node = keys.iter().filter(|listed| **listed == key.0).count().max(1);
         let wanted = ((nodes + Room::SPARE_NODES) * per_node).saturating_sub(keys.len());
-        let room = match disk.count_free_registrations(draw_key(None).0, wanted).await {
+        let room = match disk.count_free_registrations(trial_keys::draw().0, wanted).await {
             Ok(free) => Some(Room { registrations: keys.len() + free, is_limit: free < wanted, per_node }),
             Err(allmend_device::Error::Rejected(_)) => None,
             Err(error) => return Err(error.into()),
@@ -82,7 +87,8 @@ pub async fn check_can_fence(disk: &Disk) -> Result<()> {
 /// Fails, saying what is missing, unless a made-up node can be fenced. The caller has the reservation, and has found
 /// nobody else alive on the disk.
 pub async fn prove_can_fence(disk: &Disk) -> Result<()> {
-    let findings = disk.try_fence(draw_key(None).0, Doubt::WhatCanVary).await?;
+    trial_keys::remove(disk).await?;
+    let findings = disk.try_fence(trial_keys::draw().0, Doubt::WhatCanVary).await?;
     for Finding { need, verdict } in &findings {
         if let Verdict::Unknown(why) = verdict {
             tracing::warn!("cannot tell whether the disk has {need}. {why}");

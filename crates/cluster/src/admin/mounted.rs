@@ -63,15 +63,44 @@ pub async fn check_nobody_lives(disk: &Disk, superblock: &Superblock) -> Result<
     refuse_if_anybody_lives(disk, superblock, Some(superblock)).await
 }
 
-/// Fails if anybody beats or answers. It is for a volume that is too damaged to be joined, and `superblock` is
-/// `None` if even that is lost. The tables have the same place on every volume, so any `layout` will do.
-pub(crate) async fn refuse_if_anybody_lives(
+/// Fails with [`Error::Silent`] if a node may still write, and nothing shows that it has ended: it may be paused, or out
+/// of reach. That is enough for a fence, which loses nothing, but not for a tool that destroys or disturbs. It only reads.
+pub async fn check_all_have_ended(
     disk: &Disk,
     layout: &Superblock,
     superblock: Option<&Superblock>,
 ) -> Result<()> {
+    let keys = our_keys(disk).await?;
+    // One is the sentinel.
+    if keys.len() <= 1 && superblock.is_none() {
+        return Ok(());
+    }
+    let (mut tenants, known) = unfenced_tenants(disk, layout, superblock).await?;
+    tenants.retain(|(.., tenant)| keys.contains(&tenant.key));
+    for ((_, node, control, tenant), port) in tenants.iter().zip(knock_at_all(&tenants, known.as_ref()).await)
+    {
+        match port {
+            Port::Refuses => {}
+            Port::Answers => return Err(mounted(*node, control, tenant)),
+            Port::Silent => return Err(Error::Silent(describe(*node, control, tenant))),
+        }
+    }
+    Ok(())
+}
+
+type Tenancy = (VolumeId, NodeId, Control, Tenant);
+
+fn slots() -> impl Iterator<Item = Slot> {
+    (0..SLOTS_MAX).map(Slot)
+}
+
+/// Every tenant that is not fenced, and the superblock or else its copy.
+async fn unfenced_tenants(
+    disk: &Disk,
+    layout: &Superblock,
+    superblock: Option<&Superblock>,
+) -> Result<(Vec<Tenancy>, Option<Superblock>)> {
     let read = async |offsets: Vec<u64>| read_each_twice_alike(disk, &offsets).await;
-    let slots = || (0..SLOTS_MAX).map(Slot);
     let decode = |slot: Slot, sector: &Sector| {
         let volume = superblock.map_or_else(|| VolumeId::of_sector(sector), |it| it.volume);
         let control = Control::decode(sector, volume, slot.0)?;
@@ -90,6 +119,25 @@ pub(crate) async fn refuse_if_anybody_lives(
         );
         known = Superblock::decode(&read(vec![layout.copy_addr().offset()]).await?).ok();
     }
+    Ok((tenants, known))
+}
+
+async fn knock_at_all(tenants: &[Tenancy], known: Option<&Superblock>) -> Vec<Port> {
+    let knocks = tenants.iter().map(|(volume, node, _, tenant)| {
+        knock(known.filter(|it| it.volume == *volume), *node, tenant.address)
+    });
+    join_all(knocks).await
+}
+
+/// Fails if anybody beats or answers. It is for a volume that is too damaged to be joined, and `superblock` is
+/// `None` if even that is lost. The tables have the same place on every volume, so any `layout` will do.
+pub(crate) async fn refuse_if_anybody_lives(
+    disk: &Disk,
+    layout: &Superblock,
+    superblock: Option<&Superblock>,
+) -> Result<()> {
+    let read = async |offsets: Vec<u64>| read_each_twice_alike(disk, &offsets).await;
+    let (tenants, known) = unfenced_tenants(disk, layout, superblock).await?;
 
     // Unless the volume is wide, other things lie in the place of the upper tables.
     let is_wide = tenants.iter().any(|(_, node, ..)| node.slot.0 >= TABLE_SLOTS);
@@ -105,10 +153,9 @@ pub(crate) async fn refuse_if_anybody_lives(
     let (before, mut keys, began) = (heartbeats().await?, our_keys(disk).await?, now());
     let is_reserved = disk.is_reserved().await?;
     loop {
-        let knocks = tenants.iter().map(|(volume, node, _, tenant)| {
-            knock(known.as_ref().filter(|it| it.volume == *volume), *node, tenant.address)
-        });
-        for ((_, node, control, tenant), port) in tenants.iter().zip(join_all(knocks).await) {
+        for ((_, node, control, tenant), port) in
+            tenants.iter().zip(knock_at_all(&tenants, known.as_ref()).await)
+        {
             match port {
                 Port::Answers if is_reserved => return Err(mounted(*node, control, tenant)),
                 Port::Refuses => keys.retain(|key| *key != tenant.key),
@@ -144,5 +191,9 @@ async fn read_each_twice_alike(disk: &Disk, offsets: &[u64]) -> Result<Vec<u8>> 
 }
 
 fn mounted(node: NodeId, control: &Control, tenant: &Tenant) -> Error {
-    Error::Mounted(format!("node {node} ({}) at {}", control.name, tenant.address))
+    Error::Mounted(describe(node, control, tenant))
+}
+
+fn describe(node: NodeId, control: &Control, tenant: &Tenant) -> String {
+    format!("node {node} ({}) at {}", control.name, tenant.address)
 }

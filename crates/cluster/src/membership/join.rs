@@ -4,7 +4,7 @@
 //! opposite order, except that the slot is freed before the view says so, just as in a recovery.
 //! Whichever step it dies after, `watch` or `strays` finds what it left.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::rc::Rc;
@@ -21,6 +21,7 @@ use crate::liveness::silence::Silence;
 use crate::liveness::witness;
 use crate::recovery::abandoned::clear_if_abandoned;
 use crate::recovery::{Recovered, recover};
+use crate::sectors::ledgers;
 use crate::sectors::slots::Reading;
 use crate::{Error, Replay, Result};
 
@@ -31,6 +32,7 @@ pub(crate) async fn take_slot(
     address: SocketAddr,
     protocols: Protocols,
     traits: Traits,
+    needs_ledger: bool,
     replay: &Replay,
 ) -> Result<(NodeId, Traits)> {
     clear_if_abandoned(me).await?;
@@ -43,7 +45,15 @@ pub(crate) async fn take_slot(
     if head.exclusive.is_none() {
         me.disk.anchor_reservation(head.sentinel.0).await?;
     }
-    let claim = Claim { me, address, protocols, traits, replay, unwritable: RefCell::default() };
+    let claim = Claim {
+        me,
+        address,
+        protocols,
+        traits,
+        replay,
+        unwritable: RefCell::default(),
+        minds_ledgers: needs_ledger.into(),
+    };
     let controls = claim.only_open(me.agreed_controls().await?);
     let node = claim.find_slot(controls.clone()).await?;
     Ok((
@@ -133,6 +143,8 @@ struct Claim<'a> {
     replay: &'a Replay,
     /// The slots whose control or heartbeat sectors could not be written, and the disk's errors.
     unwritable: RefCell<BTreeMap<Slot, Error>>,
+    /// Whether a slot whose ledger looks damaged counts among those. It is taken once no other is left.
+    minds_ledgers: Cell<bool>,
 }
 
 impl Claim<'_> {
@@ -167,6 +179,13 @@ impl Claim<'_> {
             let is_settled =
                 |(_, control): &(_, Control)| control.tenant.as_ref().is_some_and(|it| !it.fenced);
             if controls == before && controls.iter().all(is_settled) {
+                let is_for_ledger = |error: &Error| matches!(error, Error::DamagedLedger(_));
+                if self.unwritable.borrow().values().any(is_for_ledger) {
+                    self.minds_ledgers.set(false);
+                    self.unwritable.borrow_mut().retain(|_, error| !is_for_ledger(error));
+                    controls = self.only_open(self.me.controls().await?);
+                    continue;
+                }
                 let failure = self.unwritable.take().into_values().next();
                 return Err(failure.unwrap_or(Error::NoFreeSlot(self.me.superblock.open_slots)));
             }
@@ -277,6 +296,12 @@ impl Claim<'_> {
     async fn claim(&self, slot: Slot) -> Result<Option<NodeId>> {
         let Self { me, address, protocols, .. } = *self;
         if self.unwritable.borrow().contains_key(&slot) {
+            return Ok(None);
+        }
+        if self.minds_ledgers.get() && ledgers::looks_damaged(&me.disk, &me.superblock, slot).await {
+            let error = Error::DamagedLedger(slot);
+            tracing::warn!("trying another slot, since {error}");
+            self.unwritable.borrow_mut().insert(slot, error);
             return Ok(None);
         }
         let claim = |control: &mut Control| {

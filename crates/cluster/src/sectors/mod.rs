@@ -1,5 +1,6 @@
 //! Reading and writing the coordinating sectors, on a disk that fails some of them.
 
+pub(crate) mod ledgers;
 pub(crate) mod read_errors;
 pub(crate) mod remap;
 pub(crate) mod slots;

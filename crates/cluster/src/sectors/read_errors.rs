@@ -26,7 +26,7 @@ const PARTS: usize = 16;
 
 /// How often bytes that make no sense are read.
 const READS_MIN: u32 = 3;
-const READS_MAX: u32 = 16;
+pub(crate) const READS_MAX: u32 = 16;
 
 /// Sectors, as far as the disk could read them.
 pub struct Stretch {

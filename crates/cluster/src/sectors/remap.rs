@@ -24,13 +24,19 @@ use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
 
-use crate::sectors::read_errors::MEMBER_PATIENCE;
+use crate::sectors::read_errors::{MEMBER_PATIENCE, READS_MAX};
 use crate::{Cluster, READ_PATIENCE, read_around_errors, read_steadily};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 
+/// Lost sectors that are closer than this share a run of spares, since the table holds few runs.
+const BLOCK_SECTORS: usize = allmend_format::BLOCK_BYTES / SECTOR_BYTES;
+
 /// How many spares are tried for one run of bad sectors.
 const SPARE_ATTEMPTS: usize = 3;
+
+/// How often a write that the disk confirms and does not keep is made, before its sectors count as bad.
+const WRITE_ATTEMPTS: usize = 3;
 
 /// A volume's disk, with its bad sectors replaced. Clones share their copy of the table.
 #[derive(Clone)]
@@ -140,15 +146,64 @@ impl RemappedDisk {
         join_all(pieces.into_iter().map(write)).await.into_iter().collect()
     }
 
+    /// Like [`Self::write`], for bytes whose older version would pass for sound. It reads them back, and writes them again if
+    /// the disk has lost the write. Sectors that go on losing it are replaced. Nobody else may be writing there.
+    pub async fn write_and_verify(&self, offset: u64, data: Bytes) -> Result<()> {
+        for attempt in 1..=WRITE_ATTEMPTS + SPARE_ATTEMPTS {
+            self.write(offset, data.clone()).await?;
+            let lost = Box::pin(self.differing_sectors(offset, &data)).await?;
+            let Some(first) = lost.first() else { return Ok(()) };
+            tracing::error!(
+                "the disk has confirmed a write to sector {} and not kept it; see to the disk",
+                offset / SECTOR + *first as u64
+            );
+            for run in lost
+                .chunk_by(|left, right| right - left < BLOCK_SECTORS)
+                .filter(|_| attempt >= WRITE_ATTEMPTS)
+            {
+                let skip = run[0] * SECTOR_BYTES;
+                let part = data.slice(skip..(run[run.len() - 1] + 1) * SECTOR_BYTES);
+                Box::pin(self.move_to_spares(offset + skip as u64, part)).await?;
+            }
+        }
+        Err(Error::Medium(format!("it does not keep what is written from sector {} on", offset / SECTOR)))
+    }
+
+    /// Which sectors of `data` the disk steadily gives otherwise. One that it cannot read misleads nobody.
+    async fn differing_sectors(&self, offset: u64, data: &[u8]) -> Result<Vec<usize>> {
+        let read = async |offset, len| self.read(offset, len).await;
+        let mut differing = Vec::from_iter(0..data.len() / SECTOR_BYTES);
+        for _ in 0..READS_MAX {
+            let found = read_around_errors(&read, offset, data.len(), Default::default()).await?;
+            let (found_sectors, sectors) = (found.bytes.as_chunks::<SECTOR_BYTES>().0, data.as_chunks().0);
+            differing.retain(|at| {
+                found_sectors[*at] != sectors[*at]
+                    && !found.unreadable.contains(&(offset + *at as u64 * SECTOR))
+            });
+            if differing.is_empty() {
+                break;
+            }
+        }
+        Ok(differing)
+    }
+
+    /// Has spares hold `data` for the sectors at `offset`, as far as there are any.
+    async fn move_to_spares(&self, offset: u64, mut data: Bytes) -> Result<()> {
+        let whole = offset..offset + data.len() as u64;
+        for piece in self.locate(offset, data.len()).await?.unwrap_or_else(|| vec![whole]) {
+            self.replace(piece.start / SECTOR, data.split_to((piece.end - piece.start) as usize)).await?;
+        }
+        Ok(())
+    }
+
     /// Writes a place that could not be read. Spares replace the sectors that cannot be read even afterwards, as far
     /// as there are spares.
     pub async fn write_readably(&self, offset: u64, data: Bytes) -> Result<()> {
         self.write(offset, data.clone()).await?;
         let read = async |offset, len| self.read(offset, len).await;
         for bad in read_around_errors(&read, offset, data.len(), Default::default()).await?.unreadable {
-            let place = self.locate(bad, SECTOR_BYTES).await?.map_or(bad, |pieces| pieces[0].start);
             let skip = (bad - offset) as usize;
-            self.replace(place / SECTOR, data.slice(skip..skip + SECTOR_BYTES)).await?;
+            self.move_to_spares(bad, data.slice(skip..skip + SECTOR_BYTES)).await?;
         }
         Ok(())
     }

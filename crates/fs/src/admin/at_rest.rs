@@ -33,7 +33,6 @@ impl Fs {
             return Err(crate::Error::Stale);
         }
         let was_in_use = self.locks.holds(Lock::File(file).key()).is_some();
-        self.settle_sums_durably(file).await;
         let locked = match self.shared(file).await {
             Err(crate::Error::Stale) if self.superblock.features.may_have_trash() => {
                 let lock = async || self.take_lock(Lock::File(file).key(), Mode::Shared).await;

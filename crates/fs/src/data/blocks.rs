@@ -1,9 +1,9 @@
 //! The one place where the blocks of files arrive from the disk, and the one where they leave for it.
 
 use allmend_env::failpoint;
-use allmend_format::Extent;
 use allmend_format::item::Mapping;
 use allmend_format::sums::{Sum, Sums};
+use allmend_format::{Extent, Feature};
 use allmend_journal::Promise;
 use bytes::Bytes;
 use futures::future::join_all;
@@ -25,26 +25,22 @@ pub(super) enum Reason {
     Guess,
     /// For a file that a walk has yet to come to.
     Walk,
+    /// For the edge of a hole, which is stored again as it is read.
+    Edge,
 }
 
-/// Repeats a `read` that no sum vouches for until it gives the same twice, so that a fault on the way never gets a sum.
-pub(super) async fn read_until_agreed(
-    mapping: Mapping,
-    read: impl AsyncFn() -> Result<Bytes>,
-) -> Result<Bytes> {
+/// Repeats a `read` that no sum vouches for until it gives the same twice, so that a fault on the way is neither returned
+/// nor given a sum. `None` if it never does.
+async fn read_until_agreed(read: impl AsyncFn() -> Result<Bytes>) -> Result<Option<Bytes>> {
     let mut seen = Vec::new();
     for _ in 0..READS_MAX {
         let bytes = read().await?;
         if seen.contains(&bytes) {
-            return Ok(bytes);
+            return Ok(Some(bytes));
         }
         seen.push(bytes);
     }
-    tracing::error!(
-        "block {} of the disk reads differently each time; see to the disk and its paths",
-        mapping.extent.start
-    );
-    Err(Error::BadSum { offset: mapping.index * BLOCK })
+    Ok(None)
 }
 
 impl Fs {
@@ -60,14 +56,22 @@ impl Fs {
     ) -> Result<Result<Bytes, (u64, Sum)>> {
         failpoint("fs.read.before").await;
         let Extent { start, blocks } = mapping.extent;
-        let bytes = match reason {
-            Reason::Walk => self.read_gathered(mapping.extent).await?,
-            _ => self.disk.read_data(start.offset(), (blocks * BLOCK) as usize).await?,
+        let read = async || match reason {
+            Reason::Walk => self.read_gathered(mapping.extent).await,
+            _ => Ok(self.disk.read_data(start.offset(), (blocks * BLOCK) as usize).await?),
         };
-        let mismatch = first_mismatch(sums, bytes.clone(), size).await;
+        let must_be_sure = reason == Reason::Edge || self.cluster.has_feature(Feature::Checksums);
+        let bytes = match must_be_sure && !sums.knows_all() {
+            true => Box::pin(read_until_agreed(read)).await?,
+            false => Some(read().await?),
+        };
+        let outcome = match bytes {
+            Some(bytes) => first_mismatch(sums, bytes.clone(), size).await.map_or(Ok(bytes), Err),
+            None => Err((mapping.index, None)),
+        };
         self.cluster.lease().await?;
         failpoint("fs.read.arrived").await;
-        Ok(mismatch.map_or(Ok(bytes), Err))
+        Ok(outcome)
     }
 
     /// The same for a caller that has the lock, and is told of damage.
@@ -79,14 +83,14 @@ impl Fs {
         size: u64,
     ) -> Result<Bytes> {
         let mut last = (mapping.index, None);
+        let reason = if locked.fields().unfinished_hole().is_some() { Reason::Edge } else { Reason::Wanted };
         for _ in 0..READS_MAX {
-            let mismatch = match self
-                .read_blocks(mapping, sums.over(mapping.index..mapping.end()), size, Reason::Wanted)
-                .await?
-            {
-                Ok(bytes) => return Ok(bytes),
-                Err(mismatch) => mismatch,
-            };
+            let mismatch =
+                match self.read_blocks(mapping, sums.over(mapping.index..mapping.end()), size, reason).await?
+                {
+                    Ok(bytes) => return Ok(bytes),
+                    Err(mismatch) => mismatch,
+                };
             // If the lock has been lost, another node may have overwritten them.
             self.expect_unfenced()?;
             self.expect_not_void(locked.id)?;

@@ -169,18 +169,10 @@ impl Fs {
     /// the names that lead to it, are durable. Fails if a write was lost since the last sync, however
     /// often it has said so: any close may be that of a copy of the descriptor, whose outcome nobody looks at.
     pub async fn flush(&self, handle: &Handle) -> Result<()> {
-        self.make_durable(handle, true).await
-    }
-
-    /// Checksums stay held unless this `is_close`, since whoever syncs a file is likely to overwrite it again.
-    async fn make_durable(&self, handle: &Handle, is_close: bool) -> Result<()> {
         if planted(Bug::CloseWithoutCommit) {
             return Ok(());
         }
         let written = self.write_back_if_buffered(handle.file()).await;
-        if is_close {
-            self.settle_sums_of(handle.file()).await;
-        }
         failpoint("fs.flush.before_commit").await;
         // Whatever other nodes did to the file or its names was durable before this node saw it.
         self.commit_all().await?;
@@ -194,7 +186,7 @@ impl Fs {
 
     /// What `O_SYNC` does after a write: a [`Fs::flush`] that reports each loss only once.
     pub async fn sync_own(&self, handle: &Handle) -> Result<()> {
-        let flushed = self.make_durable(handle, false).await;
+        let flushed = self.flush(handle).await;
         if let Some(open) = &handle.open {
             handle.failures_seen.set(open.failures.borrow().0);
         }

@@ -9,7 +9,6 @@ use allmend_format::item::Mapping;
 use bytes::Bytes;
 use futures::future::try_join_all;
 
-use super::blocks::read_until_agreed;
 use super::read_ahead::Stream;
 use super::size_notice::Growth;
 use super::{BLOCK, Read, blocks_of, overlay};
@@ -214,16 +213,7 @@ impl Fs {
                     .for_each(|block| sums.forget(block..block + 1));
             }
             let read = async |mapping: Mapping| {
-                let read =
-                    async || self.read_sound_blocks(locked, mapping, &sums, locked.fields().size.get()).await;
-                // The edges of a hole have lost their sums, and are stored again as they are read here.
-                let is_unchecked = locked.fields().unfinished_hole().is_some()
-                    && !sums.over(mapping.index..mapping.end()).knows_all();
-                let data = if is_unchecked {
-                    Box::pin(read_until_agreed(mapping, read)).await
-                } else {
-                    read().await
-                };
+                let data = self.read_sound_blocks(locked, mapping, &sums, locked.fields().size.get()).await;
                 data.map(|data| (mapping.index * BLOCK, data))
             };
             let pieces = try_join_all(written.map(read)).await?;

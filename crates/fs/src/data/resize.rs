@@ -53,7 +53,6 @@ impl Fs {
                 let locked = self.growable(handle.file(), space).await?;
                 locked.expect_changeable(matches!(allocate, Allocate::Reserve { .. }))?;
                 self.write_back(&locked).await?;
-                self.settle_sums(&locked).await;
                 self.drop_privileges(&locked, caller, space).await?;
                 failpoint("fs.allocate.locked").await;
                 let growth = Growth::prepare(self, &locked, new_size.max(locked.size())).await?;
@@ -107,7 +106,6 @@ impl Fs {
             self.stage(locked, size, &Bytes::new(), space, false).await?;
             self.write_back(locked).await?;
         }
-        self.settle_sums(locked).await;
         let mut edit = Edit::new(self, locked, space);
         if locked.is_hole_cut_off_at(size) {
             env::reached("a truncate cut off an unfinished hole");

@@ -88,7 +88,6 @@ impl Fs {
         }
         allmend_env::reached("a full volume took a write into space set aside");
         self.write_back(locked).await?;
-        self.settle_sums(locked).await;
         // The write may fail after it has overwritten something, and then no node may keep its old pages.
         let space = Reservation::empty(&self.pool);
         let mut edit = Edit::new(self, locked, &space);

@@ -29,9 +29,6 @@ const LEAD_STRIDES: usize = 4;
 /// How many strides of a file lie together on the disk, even beside other streams.
 const EXTENT_STRIDES: u64 = 4;
 
-/// How many strides ahead a stream that overwrites lifts checksums, so that few of its writes wait for a commit.
-const LIFTED_STRIDES: u64 = 32;
-
 impl Fs {
     /// Follows a write of `bytes`. If they complete a stride, this sends it, and waits until the disk has nearly caught up.
     pub(super) async fn write_behind(&self, locked: &Exclusive, bytes: Range<u64>) {
@@ -60,10 +57,8 @@ impl Fs {
         let tree = Tree::of(self, locked);
         let (mapped, stored_goal) =
             (tree.mappings(blocks.clone()).await?, tree.goal_for(blocks.start).await?);
-        let (overwrites_to, is_long) =
-            locked.buffer.borrow().as_ref().map_or((0, false), |it| (it.overwrites_to, !it.early.is_empty()));
-        let ahead = if is_long { LIFTED_STRIDES * self.buffered.stride_blocks } else { 0 };
-        self.lift_sums(locked, &overwritten(mapped.iter().copied(), overwrites_to), ahead).await?;
+        let overwrites_to = locked.buffer.borrow().as_ref().map_or(0, |it| it.overwrites_to);
+        self.lift_sums(locked, &overwritten(mapped.iter().copied(), overwrites_to)).await?;
         let mut buffer = locked.buffer.borrow_mut();
         let buffer = buffer.as_mut().expect("the file has stayed locked");
         let before = buffer.early.last().filter(|early| early.end.0 == blocks.start);

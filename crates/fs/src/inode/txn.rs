@@ -352,11 +352,6 @@ impl InodeCache {
                 {
                     locked.contents.take();
                 }
-                if root.inode().content_version != locked.fields().content_version
-                    || root.inode().has(Flag::Deleting)
-                {
-                    locked.held_sums.take();
-                }
                 locked.set_block(root);
                 if edit.precedes_data {
                     locked.shortened.set(Some(lsn));

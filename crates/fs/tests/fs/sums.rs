@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_disk::{Faults, StrayRange};
+use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
 use allmend_format::{Feature, Features};
 use allmend_fs::{Allocate, Error, FileId, Fs, Handle, Plan, SetAttr, WriteAt};
@@ -179,6 +180,33 @@ fn a_lost_write_fails_its_file_and_a_misplaced_one_its_victim_too() {
 }
 
 #[test]
+fn a_small_file_whose_inode_the_disk_does_not_keep_has_its_new_bytes() {
+    for ending in ["unmounts", "hands over", "dies"] {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let (writer, other) = (rig.mount().await, rig.mount().await);
+            let file = other.run(async |fs| put(fs, fs.root(), "shot", &noise(1, 3000)).await.unwrap()).await;
+            writer.run(async move |fs| truncate(fs, file, 2999).await.unwrap()).await;
+            let stray_ranges = vec![StrayRange { offset: file.block().offset(), bytes: BLOCK, to: None }];
+            rig.disk.set_faults(Faults { stray_ranges, ..Faults::default() });
+            let write = writer.run(async move |fs| {
+                let handle = fs.open(file).await.unwrap().0;
+                fs.write(&handle, WriteAt::Offset(0), &noise(2, 3000)).await.unwrap();
+                fs.fsync(&handle).await.unwrap();
+            });
+            write.await;
+            match ending {
+                "unmounts" => rig.unmount(&writer).await,
+                "dies" => rig.kill(&writer),
+                _ => {}
+            }
+            assert!(other.run(async move |fs| contents(fs, file).await).await == noise(2, 3000), "{ending}");
+            assert!(rig.disk.counters().stray_writes > 0);
+            assert_eq!(scrub(&other).await, [""; 0]);
+        });
+    }
+}
+
+#[test]
 fn only_an_overwrite_of_all_of_a_damaged_block_gives_it_a_new_sum() {
     on_volume(VOLUME_BYTES, async |rig| {
         let (node, data) = (rig.mount().await, noise(1, 3 * BLOCK - 100));
@@ -255,6 +283,74 @@ fn nor_does_a_punch_store_such_a_bit() {
 }
 
 #[test]
+fn nor_is_it_returned_or_stored_where_a_block_has_no_sum() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        set_features(rig, Features::default());
+        let (node, other) = (rig.mount().await, rig.mount().await);
+        let file = other.run(async |fs| put(fs, fs.root(), "old", &noise(1, MIB)).await.unwrap()).await;
+        node.run(async |fs| fs.enable_features(&[Feature::Checksums]).await.unwrap()).await;
+        rig.disk.set_faults(Faults { flip_rate: 0.2, ..Faults::default() });
+        let patch = node.run(async move |fs| {
+            let (handle, data) = (fs.open(file).await.unwrap().0, noise(1, MIB));
+            for (offset, block) in (0..).step_by(BLOCK as usize).zip(data.chunks(BLOCK as usize)) {
+                assert!(offset < MIB / 2 || fs.read(&handle, offset, block.len()).await.unwrap() == block);
+                fs.write(&handle, WriteAt::Offset(offset), &[0; 100]).await.unwrap();
+            }
+        });
+        patch.await;
+        rig.disk.set_faults(Faults::default());
+        assert!(rig.disk.counters().flipped_bits > 10);
+        let mut due = noise(1, MIB).to_vec();
+        due.chunks_mut(BLOCK as usize).for_each(|block| block[..100].fill(0));
+        assert!(other.run(async move |fs| contents(fs, file).await).await == due);
+    });
+}
+
+/// The blocks that are refused, of four that are all damaged after their node has died amid an overwrite of the third.
+fn refused_after_an_overwrite_was_cut_short() -> Vec<u64> {
+    let found = std::cell::RefCell::default();
+    on_volume(VOLUME_BYTES, async |rig| {
+        let (writer, reader) = (rig.mount().await, rig.mount().await);
+        let file =
+            writer.run(async |fs| put(fs, fs.root(), "table", &noise(1, 4 * BLOCK)).await.unwrap()).await;
+        let start = locate(rig, &noise(1, 64));
+        writer.run(async move |fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            for block in 0..3 {
+                sim::on_failpoint(move |_, name| {
+                    (block == 2 && name == "fs.write_back.before_map")
+                        .then_some(Fault::Delay(Duration::from_secs(60)))
+                });
+                Change::Write(block * BLOCK, BLOCK).make(fs, &handle).await.unwrap();
+                fs.fsync(&handle).await.unwrap();
+            }
+        });
+        sleep(Duration::from_secs(1)).await;
+        rig.kill(&writer);
+        sleep(Duration::from_secs(30)).await;
+        (0..4).for_each(|block| flip(rig, start + block * BLOCK));
+        found.replace(refused(&reader, file).await);
+    });
+    found.into_inner()
+}
+
+#[test]
+fn a_crash_leaves_the_blocks_around_an_overwrite_their_sums() {
+    let refused = refused_after_an_overwrite_was_cut_short();
+    assert!([0, BLOCK, 3 * BLOCK].iter().all(|offset| refused.contains(offset)), "{refused:?}");
+}
+
+#[test]
+fn and_one_to_the_block_whose_overwrite_it_has_cut_short() {
+    allmend_env::known_bug("a-crash-left-synced-blocks-without-sums", "is read as data", || {
+        assert!(
+            refused_after_an_overwrite_was_cut_short().contains(&(2 * BLOCK)),
+            "its damage is read as data"
+        );
+    });
+}
+
+#[test]
 fn a_scrub_gives_sums_to_the_files_that_are_older_than_the_feature() {
     on_volume(VOLUME_BYTES, async |rig| {
         set_features(rig, Features::default());
@@ -303,8 +399,8 @@ fn so_it_does_to_one_that_is_being_appended_to_and_to_one_in_the_trash() {
 }
 
 #[test]
-fn a_database_waits_for_one_more_commit_only_at_first_and_its_sums_come_back() {
-    for ending in ["idles", "hands over", "unmounts"] {
+fn a_database_waits_for_one_more_commit_and_has_a_sum_for_all_that_it_has_synced() {
+    for ending in ["dies", "idles", "hands over", "unmounts"] {
         on_volume(VOLUME_BYTES, async |rig| {
             let (writer, reader) = (rig.mount().await, rig.mount().await);
             let write = writer.run(async |fs| {
@@ -316,11 +412,12 @@ fn a_database_waits_for_one_more_commit_only_at_first_and_its_sums_come_back() {
                     fs.write(&handle, WriteAt::Offset(page * BLOCK), &noise(2 + page, BLOCK)).await.unwrap();
                     fs.fsync(&handle).await.unwrap();
                 }
-                assert_eq!(fs.stats().journal.commits - before, 102);
+                assert_eq!(fs.stats().journal.commits - before, 200);
                 handle
             });
             let handle = write.await;
             match ending {
+                "dies" => rig.kill(&writer),
                 "idles" => {
                     sleep(Duration::from_secs(3)).await;
                     rig.kill(&writer);

@@ -10,7 +10,6 @@ use allmend_format::{Feature, FileId};
 use allmend_locks::Mode;
 use futures::future::try_join_all;
 
-use crate::data::blocks::read_until_agreed;
 use crate::data::{BLOCK, blocks_of};
 use crate::inode::Exclusive;
 use crate::inode::txn::Edit;
@@ -53,7 +52,7 @@ impl Fs {
         Ok(all)
     }
 
-    /// Locks `file`, which may be in the trash, with all its sums in its tree.
+    /// Locks `file`, which may be in the trash, with nothing left in its buffer.
     async fn lock_for_filling(&self, file: FileId) -> Result<Exclusive> {
         let locked = match self.exclusive(file).await {
             Err(Error::Stale) if self.superblock.features.may_have_trash() => {
@@ -66,7 +65,6 @@ impl Fs {
         }
         locked.expect_regular()?;
         self.write_back(&locked).await?;
-        self.settle_sums(&locked).await;
         Ok(locked)
     }
 
@@ -87,8 +85,7 @@ impl Fs {
             return Ok(Filled::default());
         }
         let sum = async |mapping: &Mapping| {
-            let mut data =
-                read_until_agreed(*mapping, async || self.read_extent(mapping.extent).await).await?;
+            let mut data = self.read_sound_blocks(&locked, *mapping, &stored, size).await?;
             let last = data.split_off(data.len() - BLOCK as usize);
             Result::<_>::Ok([
                 self.start_summing(mapping.index, &data).await,

@@ -3,7 +3,7 @@
 //! | A block is | Its sum |
 //! |---|---|
 //! | written for the first time | is committed once the data is durable, with the mapping or after it |
-//! | overwritten | is durably unknown first, and then *held* in memory for a while (`held`) |
+//! | overwritten | is durably unknown first, and is committed once the data is durable (`overwrite`) |
 //! | appended to | changes with the size. The bytes under the old size stay, however the write is torn |
 //! | cut by a truncate | changes with the size |
 //! | at the edge of a hole | is unknown while the hole is unfinished |
@@ -13,8 +13,8 @@
 
 mod compute;
 mod fill;
-mod held;
 mod items;
+mod overwrite;
 
 pub(super) use compute::first_mismatch;
 pub use fill::Filled;
