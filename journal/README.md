@@ -241,6 +241,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A job was barred for a lock that it had let go](bugs/a-released-lock-barred-its-job.md)
 - [A node that had just stopped read around its own write](bugs/a-stopped-node-read-around-its-own-write.md)
 - [A punch stored a garbled read, and gave it a checksum](bugs/a-punch-stored-a-garbled-read.md)
+- [A full thin disk raised no alert, and other faults of the operator's tools](bugs/small-faults-of-the-tools.md)
 - [A report of `fsck` left out files to restore, and named deleted ones](bugs/a-report-named-the-wrong-files.md)
 - [A lost write of an inode gave a small file's old bytes](bugs/a-lost-write-of-an-inode-gave-old-bytes.md)
 - [One damaged block, or a killed `check-disk`, locked the operator out](bugs/tools-locked-the-operator-out.md)

@@ -62,7 +62,7 @@ groups:
       - alert: AllmendSpaceShort
         expr: increase(allmend_space_shortages_total[10m]) > 0
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} finds the volume full, or nearly so."}
+        annotations: {summary: "{{ $labels.instance }} finds the volume or the storage behind it full, or nearly so."}
       - alert: AllmendStrangers
         expr: increase(allmend_peer_strangers_total[10m]) > 10
         labels: {severity: warning}

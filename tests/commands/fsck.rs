@@ -147,3 +147,24 @@ fn a_machine_whose_last_slot_has_a_damaged_ledger_mounts_in_another() {
     farm.unmount_all();
     assert_eq!(exit_code(&farm, &["--repair"]), Some(1));
 }
+
+#[test]
+fn status_does_not_say_that_a_dead_check_has_the_volume() {
+    let farm = Farm::new(0);
+    let failpoints = farm.dir().join("failpoints");
+    fs::write(&failpoints, "cluster.exclusive.after_mark kill").unwrap();
+    let mut doomed = allmend(["fsck", &farm.url()]);
+    doomed.env("ALLMEND_FAILPOINTS", failpoints);
+    farm.run_command(doomed).expect_refusal("failpoint");
+    assert!(farm.must(["status", &farm.url()]).contains("has gone silent"));
+}
+
+#[test]
+fn the_tools_finish_though_nobody_reads_their_output() {
+    let farm = Farm::unformatted(Default::default());
+    for words in [&["mkfs"][..], &["check-disk"], &["features", "list"], &["grow"]] {
+        let mut command = allmend(words);
+        command.arg(farm.url()).env("ALLMEND_NO_DIGESTS", "1").stdout(std::io::pipe().unwrap().1);
+        assert!(command.status().unwrap().success(), "{words:?}");
+    }
+}

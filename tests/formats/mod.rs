@@ -18,6 +18,7 @@
 //! | `format-2-trash-half-repaired` | those with the mark of an unfinished repair |
 //! | `format-2-flags` | `file-flags`, and files that have each |
 //! | `format-2-wide` | over 1,024 slots, the traits of `racks`, and the terms of `early-fences` |
+//! | `release-0.2.0-quotas` | all that the program of that release writes: its journals, quotas, a trash and sums that it held in memory |
 //!
 //! When the format gains a feature, teach `freeze_a_volume` to use it, and add a volume:
 //!
@@ -336,6 +337,43 @@ fn freeze_a_wide_volume() {
     let heartbeat = Heartbeat::decode(&sector(superblock.heartbeat_offset(slot)), volume, slot.0).unwrap();
     assert!(superblock.is_wide() && control.traits.rack().is_some() && heartbeat.terms.patience_ms > 0);
     compress(&farm, &superblock, &image);
+}
+
+#[test]
+#[ignore = "it adds a volume to the repository"]
+fn freeze_a_volume_of_a_release() {
+    let image = specimens().join(format!("{}.qcow2", std::env::var("ALLMEND_FREEZE").unwrap()));
+    assert!(!image.exists(), "a frozen volume is never replaced");
+    let program = PathBuf::from(std::env::var("ALLMEND_RELEASE").unwrap());
+    let farm = Farm::with(
+        2,
+        Setup {
+            size: "256M",
+            slots: 2,
+            journal_size: "4M",
+            first_release: Some(program.clone()),
+            ..Setup::default()
+        },
+    );
+    farm.shell(POPULATE);
+    farm.shell(&format!(
+        "{0} quota set 0/shots --bytes 50M --files 1000; mkdir 0/attic; {0} trash enable 0/attic --keep 99y --min-age 0
+        {0} quota set 0/attic --files 9; {DISCARD}",
+        program.display()
+    ));
+    wait_until("the sweep", || farm.shell("df --output=iused 0/attic | tail -1 | xargs") == "1\n");
+    let overwritten = File::options().write(true).open(farm.path(0, "blocks")).unwrap();
+    overwritten.write_all_at(b"its sum is unknown", 5000).and_then(|()| overwritten.sync_all()).unwrap();
+    File::open(farm.path(1, "")).unwrap().sync_all().unwrap();
+    (0..2).for_each(|node| farm.node(node).kill());
+    drop(overwritten);
+    farm.shell(&format!("qemu-img convert -O raw {} ../raw", lun(&farm)));
+    let superblock = Superblock::decode(&fs::read(farm.dir().join("raw")).unwrap()[..BLOCK_BYTES]).unwrap();
+    compress(&farm, &superblock, &image);
+
+    farm.shell(&format!("{} fsck {}", program.display(), farm.url()));
+    farm.spawn(0, |command| use_release(command, &program)).wait_until_mounted();
+    fs::write(image.with_extension("txt"), farm.shell(LIST)).unwrap();
 }
 
 /// Makes `image` of the raw copy of a volume that two nodes have used, without the filler in their journals.

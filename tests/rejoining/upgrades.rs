@@ -4,10 +4,13 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 
 use super::rig::{Rig, mounts, node_of};
-use crate::common::{Signal, use_release, wait_until};
+use crate::common::{Farm, Setup, Signal, use_release, wait_until};
 
 fn busy_jobs_lose_nothing(options: &[&'static str], maps_shared: bool) {
-    let rig = Rig::new(options);
+    busy_jobs_lose_nothing_in(Rig::new(options), maps_shared, |rig| (0..3).for_each(|_| rig.upgrade()));
+}
+
+fn busy_jobs_lose_nothing_in(rig: Rig, maps_shared: bool, upgrades: impl FnOnce(&Rig)) {
     rig.shell("cd 1; head -c 8192 /dev/zero > mapped; cp /bin/sleep .");
     let until = "say('at half'); n = 0\nwhile not os.path.exists(f'{GO}.half'):\n    n += 1;";
     let mut jobs = vec![
@@ -23,7 +26,7 @@ os.link(f'/proc/self/fd/{{fd}}', 'named', src_dir_fd=fd, follow_symlinks=True); 
         jobs.push(rig.job(&format!("pages = mmap.mmap(os.open('mapped', os.O_RDWR), 0); counter = memoryview(pages).cast('Q'); {until} counter[600] += 1
 pages.flush(); say(counter[600] == n)")));
     }
-    (0..3).for_each(|_| rig.upgrade());
+    upgrades(&rig);
     jobs.iter().for_each(|job| job.expect(&["True"]));
     assert!(!rig.node(1).log().contains("is fenced") && !rig.node(2).log().contains("is fenced"));
     rig.finish();
@@ -32,6 +35,47 @@ pages.flush(); say(counter[600] == n)")));
 #[test]
 fn busy_jobs_lose_nothing_in_an_upgrade() {
     busy_jobs_lose_nothing(&[], true);
+}
+
+#[test]
+fn nor_in_a_rolling_reload_from_the_previous_release() {
+    // `scripts/test` builds it from the history.
+    let previous = concat!(env!("CARGO_TARGET_TMPDIR"), "/../tools/bin/allmend-c7713e51");
+    if !fs::exists(previous).unwrap() {
+        return allmend_env::skipped("there is no build of the previous release");
+    }
+    let first_release = Some(previous.into());
+    let rig =
+        Rig(Farm::with(0, Setup { mount_options: vec!["--rejoin"], first_release, ..Setup::default() }));
+    let program = rig.dir().join("allmend");
+    let install = |rig: &Rig, from| rig.shell(&format!("install {from} {}", program.display()));
+    fs::create_dir_all(rig.dir().join("mnt")).unwrap();
+    install(&rig, previous);
+    (0..3).for_each(|node| rig.spawn(node, |command| use_release(command, &program)).wait_until_mounted());
+    busy_jobs_lose_nothing_in(rig, true, |rig| {
+        let append = |node| {
+            let job = rig.start_job(
+                node,
+                &format!(
+                    "fd = os.open('shared', os.O_WRONLY | os.O_CREAT | os.O_APPEND); say('at half'); n = 0
+while not os.path.exists(f'{{GO}}.half'): n += os.write(fd, b'{node}')
+os.close(fd); say(get('shared').count('{node}') == n)"
+                ),
+            );
+            job.wait_for_log("at half");
+            job
+        };
+        let appenders = [0, 1, 2].map(append);
+        install(rig, env!("CARGO_BIN_EXE_allmend"));
+        for mount in [1, 0, 2].map(|node| rig.node(node)) {
+            rig.must(["mount", &rig.url(), mount.root().to_str().unwrap(), "--rejoin", "--reload"]);
+            assert_eq!(
+                fs::read_link(format!("/proc/{}/exe", node_of(&mount).as_raw_pid())).unwrap(),
+                program
+            );
+        }
+        appenders.iter().for_each(|job| job.expect(&["True"]));
+    });
 }
 
 #[test]

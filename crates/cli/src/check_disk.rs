@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connect::DiskArgs;
-use crate::process::{QuitSignals, complain};
+use crate::process::{QuitSignals, complain, say};
 
 const EXAMPLES: &str = "\
 It changes no data. Its trials reset the LUN and fill its table of registrations for a moment, so they are not made
@@ -61,7 +61,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let has_room = !fences || show_room(room, args.nodes.unwrap_or(NODES_MIN).into());
         anyhow::Ok(claims_enough && fences && has_room)
     })?;
-    println!("{} is {}fit for a volume.", args.disk.url, if is_fit { "" } else { "not " });
+    say!("{} is {}fit for a volume.", args.disk.url, if is_fit { "" } else { "not " });
     Ok(if is_fit { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
@@ -104,9 +104,9 @@ async fn check_unused(disk: &Disk, force: bool) -> Result<()> {
 fn show(findings: &[Finding]) -> bool {
     for Finding { need, verdict } in findings {
         match verdict {
-            Verdict::Met => println!("has      {need}"),
-            Verdict::Unmet(why) => println!("LACKS    {need}\n         {why}."),
-            Verdict::Unknown(why) => println!("may lack {need}\n         {why}."),
+            Verdict::Met => say!("has      {need}"),
+            Verdict::Unmet(why) => say!("LACKS    {need}\n         {why}."),
+            Verdict::Unknown(why) => say!("may lack {need}\n         {why}."),
         }
     }
     !findings.iter().any(|finding| matches!(finding.verdict, Verdict::Unmet(_)))
@@ -115,7 +115,7 @@ fn show(findings: &[Finding]) -> bool {
 /// Prints how many nodes fit. False if they are fewer than `nodes_min`.
 fn show_room(room: Option<Room>, nodes_min: usize) -> bool {
     let Some(room) = room else {
-        println!(
+        say!(
             "may lack room for {nodes_min} nodes\n         It admits no made-up name, so nothing could be counted."
         );
         return true;
@@ -126,9 +126,9 @@ fn show_room(room: Option<Room>, nodes_min: usize) -> bool {
         "room for {bound}{nodes} nodes: it takes {bound}{registrations} registrations, and a node needs {per_node}"
     );
     match nodes >= nodes_min {
-        true => println!("has      {count}"),
+        true => say!("has      {count}"),
         false => {
-            println!("LACKS    room for {nodes_min} nodes\n         It has {count}. Raise the array's limit.")
+            say!("LACKS    room for {nodes_min} nodes\n         It has {count}. Raise the array's limit.")
         }
     }
     nodes >= nodes_min

@@ -47,7 +47,7 @@ pub struct DiskArgs {
     // It would save the 5% of a mount's thread that a profile found in digests; the gain in throughput was not
     // measured. Off, since file data has no other checksum than TCP's. Turn it on only if that thread is the limit,
     // and the link has a strong check of its own. See `journal/decisions/multipath.md`.
-    #[arg(long, env = "ALLMEND_NO_DIGESTS")]
+    #[arg(long, env = "ALLMEND_NO_DIGESTS", value_parser = clap::builder::BoolishValueParser::new())]
     no_digests: bool,
     /// The longest that the disk takes to finish or abort a command, even in a failover. It is needed only if
     /// the disk refuses a LOGICAL UNIT RESET or is Linux's LIO. No fence goes by less than the default. Too short is

@@ -8,6 +8,7 @@ use anyhow::{Context, Result};
 
 use crate::connect::DiskArgs;
 use crate::grow::as_only_node;
+use crate::process::say;
 
 /// Show a volume's features, or turn on those that it was made without
 #[derive(clap::Args)]
@@ -75,9 +76,9 @@ async fn list(disk: &DiskArgs, json: bool) -> Result<()> {
     if json {
         let rows =
             rows.map(|(it, state)| serde_json::json!({"name": it.name, "state": state, "gain": it.gain}));
-        println!("{:#}", serde_json::Value::from_iter(rows));
+        say!("{:#}", serde_json::Value::from_iter(rows));
     } else {
-        rows.for_each(|(it, state)| println!("{:18}{state:12}{}", it.name, it.gain));
+        rows.for_each(|(it, state)| say!("{:18}{state:12}{}", it.name, it.gain));
     }
     Ok(())
 }
@@ -98,7 +99,7 @@ async fn enable(disk: &DiskArgs, chosen: &[Feature]) -> Result<()> {
         as_only_node(disk, async |fs| fs.enable_features(chosen).await).await?;
     }
     for feature in Feature::ALL.iter().filter(|feature| chosen.contains(feature)) {
-        println!("{feature} {}.", if before.is_active(*feature) { "was on already" } else { "is now on" });
+        say!("{feature} {}.", if before.is_active(*feature) { "was on already" } else { "is now on" });
     }
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::process::ExitCode;
 
 use crate::connect::DiskArgs;
+use crate::process::say;
 
 /// Shut a node out of the volume, alive or not
 ///
@@ -24,7 +25,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     allmend_env::block_on(async {
         let (disk, superblock) = args.disk.open_volume().await?;
         let (node, name) = allmend_cluster::fence_by_order(&disk, &superblock, &args.node).await?;
-        println!("node {node} ({name}) is fenced; the other nodes recover it, or else the next mount");
+        say!("node {node} ({name}) is fenced; the other nodes recover it, or else the next mount");
         Ok(ExitCode::SUCCESS)
     })
 }

@@ -3,11 +3,12 @@
 use std::process::ExitCode;
 
 use allmend_format::{BLOCK_BYTES, Superblock};
-use allmend_fs::{Config, Fs, VolumeError, read_superblock};
+use allmend_fs::{Config, Fs, Unmapping, VolumeError, read_superblock};
 use allmend_iscsi::Disk;
 use anyhow::{Context, Result};
 
 use crate::connect::DiskArgs;
+use crate::process::say;
 use crate::size;
 
 /// Give a volume the rest of a disk that has been enlarged, or more slots
@@ -39,8 +40,11 @@ pub async fn as_only_node(
     disk: Disk,
     change: impl AsyncFnOnce(&Fs) -> Result<(), VolumeError>,
 ) -> Result<()> {
-    let fs =
-        Fs::mount(disk, Config::default()).await.context("no node has it mounted, and mounting it failed")?;
+    // The nodes may have been told to send no UNMAP, and this mount cannot know.
+    let unmapping = Unmapping { bytes_per_second: 0, ..Unmapping::default() };
+    let fs = Fs::mount(disk, Config { unmapping, ..Config::default() })
+        .await
+        .context("no node has it mounted, and mounting it failed")?;
     let changed = change(&fs).await;
     Ok(changed.and(fs.unmount().await.map_err(Into::into))?)
 }
@@ -61,15 +65,15 @@ impl Args {
             )
         };
         if (before.open_groups, before.open_slots) == (after.open_groups, after.open_slots) {
-            println!("The volume still has {}.", describe(&after));
+            say!("The volume still has {}.", describe(&after));
         } else {
-            println!("The volume had {}, and now has {}.", describe(&before), describe(&after));
+            say!("The volume had {}, and now has {}.", describe(&before), describe(&after));
         }
         if after.groups == after.groups_max {
-            println!("That is all the space that it can have. For more, copy the files to a new volume.");
+            say!("That is all the space that it can have. For more, copy the files to a new volume.");
         } else if before.open_groups == after.open_groups {
             let step = size::show(u64::from(after.group_blocks) * BLOCK_BYTES as u64);
-            println!("Its space grows in steps of {step}. For more, enlarge the disk and run this again.");
+            say!("Its space grows in steps of {step}. For more, enlarge the disk and run this again.");
         }
         Ok(())
     }

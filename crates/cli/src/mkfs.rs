@@ -6,6 +6,7 @@ use allmend_format::{BLOCK_BYTES, Plan};
 use anyhow::{Context, Result};
 
 use crate::connect::DiskArgs;
+use crate::process::say;
 use crate::size;
 
 const EXAMPLES: &str = "\
@@ -50,7 +51,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             .with_context(|| format!("cannot format {url}"))
     })?;
     let shown = |blocks: u64| size::show(blocks * BLOCK_BYTES as u64);
-    println!(
+    say!(
         "Made volume {}: {} for files, and {} slots with a journal of {} each.",
         superblock.volume,
         shown(superblock.space_blocks()),
@@ -58,11 +59,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         shown(superblock.journal_blocks.into()),
     );
     if superblock.space_blocks() < superblock.blocks / 4 * 3 {
-        println!(
+        say!(
             "The slots take over a quarter of the disk. Fewer would leave more for files, and `allmend grow` can add more later."
         );
     }
-    println!("Mount it on each node with: allmend mount {url} DIR");
+    say!("Mount it on each node with: allmend mount {url} DIR");
     Ok(ExitCode::SUCCESS)
 }
 

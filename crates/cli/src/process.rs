@@ -85,6 +85,16 @@ pub fn print(text: impl Display) -> io::Result<()> {
     }
 }
 
+/// [`print()`], for a command whose work must not be cut short by its output.
+macro_rules! say {
+    ($($text:tt)*) => {
+        if let Err(error) = $crate::process::print(format_args!($($text)*)) {
+            $crate::process::complain(format_args!("allmend: cannot write the output: {error}"));
+        }
+    };
+}
+pub(crate) use say;
+
 /// Like `eprintln!`, but a full log or a lost terminal does not abort the process.
 pub fn complain(text: impl Display) {
     let _ = writeln!(io::stderr(), "{text}");

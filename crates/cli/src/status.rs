@@ -22,8 +22,8 @@ const RECOVERIES_SHOWN: usize = 10;
 ///
 /// PATHS counts the paths on which the node is registered with the disk.
 ///
-/// With --json the output is one object: volume, capacity, view, reserved, keys, registrations, paths, exclusive, and
-/// slots, a list with slot, state, generation, name, address, protocols, key, paths, recoverer, recoveries and
+/// With --json the output is one object: volume, capacity, view, reserved, keys, registrations, paths, exclusive,
+/// exclusive_is_silent, and slots, a list with slot, state, generation, name, address, protocols, key, paths, recoverer, recoveries and
 /// last_recovery for every slot.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
@@ -63,7 +63,11 @@ fn describe(status: &Status, capacity: Option<Capacity>) -> Vec<String> {
     if !status.reserved {
         lines.push("The disk has lost its reservation. Stop every node and run `allmend fsck`.".to_owned());
     }
-    if status.exclusive {
+    if status.exclusive_is_silent {
+        lines.push(
+            "`allmend fsck` or `allmend mkfs` has gone silent. The next mount or tool takes over.".to_owned(),
+        );
+    } else if status.exclusive {
         lines.push("`allmend fsck` or `allmend mkfs` has the volume to itself.".to_owned());
     }
 

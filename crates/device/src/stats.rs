@@ -25,6 +25,8 @@ pub struct Stats {
     pub compare_and_writes: u64,
     /// Commands sent again, after a lost connection or an answer that was not final.
     pub retries: u64,
+    /// Commands that a thin disk has refused for lack of storage.
+    pub refusals_for_space: u64,
     /// Logins after a path's first.
     pub reconnects: u64,
     /// Times that a lost path was fenced from another, so that its writes could be sent again.

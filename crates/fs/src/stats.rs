@@ -51,6 +51,8 @@ pub struct Stats {
 pub struct FsStats {
     #[serde(flatten)]
     counters: Counters,
+    /// Times that either the volume or the storage behind a thin disk had too little.
+    pub space_shortages: u64,
     cached_inodes: usize,
     cached_nodes: usize,
     /// Of the contents of files.
@@ -65,7 +67,9 @@ pub struct FsStats {
 impl Fs {
     /// The counters of every layer.
     pub fn stats(&self) -> Stats {
+        let disk = self.disk.raw().stats();
         let fs = FsStats {
+            space_shortages: self.counters.reclaims.get() + disk.refusals_for_space,
             counters: self.counters.clone(),
             cached_inodes: self.inodes.borrow().len(),
             cached_nodes: self.nodes.borrow().len(),
@@ -77,6 +81,6 @@ impl Fs {
             orphans: self.ledger.borrow().orphans(),
         };
         let (locks, journal) = (self.locks.stats(), self.journal.stats());
-        Stats { fs, locks, journal, cluster: self.cluster.stats(), disk: self.disk.raw().stats() }
+        Stats { fs, locks, journal, cluster: self.cluster.stats(), disk }
     }
 }

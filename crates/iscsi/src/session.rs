@@ -316,7 +316,10 @@ impl Session {
                     self.note_lost_write(sense);
                 }
                 return match sense.key {
-                    _ if sense == Sense::NO_SPACE => command.finish(Err(Error::NoSpace)),
+                    _ if sense == Sense::NO_SPACE => {
+                        self.stats.borrow_mut().refusals_for_space += 1;
+                        command.finish(Err(Error::NoSpace))
+                    }
                     sense_key::DATA_PROTECT => command.reject(sense),
                     _ => self.meet_failure(path, command, sense),
                 };

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use std::time::Duration;
 
 use allmend_device::{Disk, PathStatus};
-use allmend_format::slot::{Control, Recovery};
-use allmend_format::view::{Roster, State};
+use allmend_format::slot::{Control, Recovery, ReservationKey};
+use allmend_format::view::{Roster, State, lobby_sector};
 use allmend_format::{NodeId, Protocols, SECTOR_BYTES, Slot, Superblock};
 use bytes::Bytes;
 use serde::Serialize;
@@ -32,6 +32,8 @@ pub struct Status {
     pub paths: Vec<PathStatus>,
     /// Whether `fsck` or `mkfs` has the volume to itself.
     pub exclusive: bool,
+    /// Whether that tool's heartbeat has stopped. The next mount or tool then takes the volume from it.
+    pub exclusive_is_silent: bool,
     /// Every slot, in order.
     pub slots: Vec<SlotStatus>,
 }
@@ -124,8 +126,24 @@ pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
         registrations: keys.len(),
         paths: disk.stats().paths,
         exclusive: roster.head.exclusive.is_some(),
+        exclusive_is_silent: match roster.head.exclusive {
+            Some(key) => !beats_in_lobby(disk, superblock, key).await?,
+            None => false,
+        },
         slots: controls.into_iter().zip(is_beating).map(describe).filter(exists).collect(),
     })
+}
+
+async fn beats_in_lobby(disk: &Disk, superblock: &Superblock, key: ReservationKey) -> Result<bool> {
+    let read = async || read_sectors(disk, &[lobby_sector(superblock, key).1], Duration::ZERO).await;
+    let (before, began) = (read().await?.bytes, allmend_env::now());
+    while began.elapsed() < Timing::LEASE {
+        allmend_env::sleep(Timing::default().tick()).await;
+        if read().await?.bytes != before {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 /// Every slot's heartbeat sector. One that cannot be read is given as zeros, and so looks silent.

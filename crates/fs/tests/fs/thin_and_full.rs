@@ -518,3 +518,13 @@ fn a_check_replays_with_the_storage_of_closed_journals_if_the_dead_nodes_reserve
         assert!(report.is_clean() && report.usage.files == 40, "{report}");
     });
 }
+
+#[test]
+fn a_disk_without_storage_counts_as_a_shortage_of_space() {
+    on_thin_disk(1, async |rig, nodes| {
+        assert_eq!(nodes[0].fs().stats().fs.space_shortages, 0);
+        fill(rig, &nodes[0]).await;
+        assert!(nodes[0].fs().stats().fs.space_shortages > 0);
+        rig.disk.set_backing_bytes(u64::MAX);
+    });
+}
