@@ -212,10 +212,18 @@ fn a_chown_outwaits_a_stall_of_the_disk_that_keeps_another_node_from_taking_in_t
             let handle = opener.run(open).await;
 
             // The opener has no kernel here, so the failpoint stands for its wait for the file's lock, which ends after the stall.
-            let trap = Trap::set("fs.given_away.begin", Fault::Delay(STALL + 2 * LATE));
+            // It hears twice, as an opener and as any node, in either order. Both would wait.
+            let has_heard = Rc::new(tokio::sync::Notify::new());
+            let hears = has_heard.clone();
+            sim::on_failpoint(move |_, name| {
+                (name == "fs.given_away.begin").then(|| {
+                    hears.notify_one();
+                    Fault::Delay(STALL + 2 * LATE)
+                })
+            });
             let change = SetAttr { uid: Some(7000), ..SetAttr::default() };
             let chown = giver.run(async move |fs| fs.setattr(file, change).await.map(|_| now()).unwrap());
-            trap.sprung().await;
+            has_heard.notified().await;
             let began = now();
             rig.disk.stall(STALL);
             assert!(chown.await - began > STALL + LATE, "the chown returned before its news was taken in");
