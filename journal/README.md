@@ -96,7 +96,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
 - [witnesses-of-dropped-pages](decisions/witnesses-of-dropped-pages.md): a copy into a dropped page fails the next confirmation.
 - [mappers](decisions/mappers.md): reads of a file that is mapped for writing go to its node, so that pinned pages stay.
-- [appends-in-pieces](decisions/appends-in-pieces.md): every request writes its own bytes, and a cut append waits or ends short.
+- [appends-in-pieces](decisions/appends-in-pieces.md): a cut write is written ahead from private memory, or else waits or ends short.
 - [kernel-caches](decisions/kernel-caches.md), [kernel-races](decisions/kernel-races.md): the first boundary, which those replaced, and what it taught.
 - [killed-callers](decisions/killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
 - [threads](decisions/threads.md): three bounded pools, each with a reserve.

@@ -1,6 +1,6 @@
 # A small `writev` of many segments was not atomic
 
-Fixed for `O_APPEND`, and for every write under the packages' kernel setting. Without that, open for a write at an offset, for the first `RWF_APPEND` that meets another node, for asynchronous writes, and for callers that the node may not trace.
+Fixed under the packages' kernel setting, and [for synchronous writes from private memory](../decisions/appends-in-pieces.md#writing-ahead-again). Open for the others.
 
 ## How it showed
 
@@ -27,7 +27,7 @@ If the look timed out, a later request with the same bytes as the first was take
 
 ## Test
 
-`an_append_of_many_segments_is_not_torn_by_another_nodes` and `…_stops_at_its_writers_limit`, in `exactness::appends`. For the rest, `a_first_append_by_flag_of_many_segments_is_not_torn` there.
+`an_append_of_many_segments_is_not_torn_by_another_nodes` and `…_stops_at_its_writers_limit`, in `exactness::appends`. For the rest, `a_write_of_many_segments_from_a_shared_mapping_is_not_torn` there.
 
 ## Cost
 

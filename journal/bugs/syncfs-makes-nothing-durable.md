@@ -1,6 +1,7 @@
 # `syncfs` returns with nothing durable
 
-**Fixed** on root's mounts, from Linux 6.18. **Open** on older kernels, for an ordinary user, and without a loop device: there no request is sent.
+**Fixed** on root's mounts, from Linux 6.18. On older kernels, for an ordinary user, and without a loop device, no request is sent.
+There each change is now durable before it returns (`calls/confirming.rs`), at the cost of a write-back and a commit for every `write`. It stays **open** there for stores to a mapping, of which the node does not hear.
 
 ## How it showed
 
@@ -43,7 +44,7 @@ The relay had been preferred because a paused node holds up the unmount of a `fu
 
 ## Test
 
-`tests/exactness/syncing.rs`. There, `what_was_done_before_syncfs_survives_its_node_on_the_oldest_kernel` is expected to fail.
+`tests/exactness/syncing.rs`. There, `what_was_done_before_syncfs_survives_its_node_on_the_oldest_kernel` covers a mount that is not told.
 
 ## Cost
 

@@ -7,7 +7,7 @@ The first fix read the rest of the call from the caller's memory, wrote it with 
 [wrote bytes twice](../bugs/a-changed-append-by-flag-is-written-twice.md) and [dropped synced ones](../bugs/an-append-after-a-short-one-is-dropped.md),
 since nothing tells a later piece from a new call for certain. Each patch of the guess moved the damage elsewhere.
 
-The rule now: **every request writes its own bytes, or fails.** The look at the caller gives a length and nothing else.
+The rule that followed: **every request writes its own bytes, or fails.** It left killed appends half done, and now holds only where the node cannot [write ahead](#writing-ahead-again).
 
 ## The options
 
@@ -29,7 +29,7 @@ The trial also missed that two hard links on one node have two inodes, which the
 ## The test that had to change
 
 `an_append_of_many_segments_is_not_torn_by_another_nodes` holds the second of three requests until another node's append has been closed. It demanded all 600 bytes before that append.
-By then the kernel has sent 512, so only the caller's memory or made-up bytes can meet that. The scene is as it was, and the test now demands a count of 256 and exactly those bytes.
+By then the kernel has sent 512, so only the caller's memory or made-up bytes can meet that. The scene is as it was, and for a while the test demanded a count of 256 and exactly those bytes.
 `appends_of_many_segments_that_race_are_each_written_whole` demands full counts where nothing is held.
 
 ## What it costs
@@ -68,6 +68,25 @@ Python keeps short strings in its program's data, which is a mapping of a file. 
 
 By reading, the cut could also remove what a reader had seen. A `read` takes no turn with changes, so one that came while the cut waited for its transaction got the pieces. `SEEK_HOLE` told their end unnoticed.
 Every new way to read had to report itself, and two were added within the hour. The rule that this broke is that a look at a caller may decide how long the node waits, and never what a file holds.
+
+## Writing ahead again
+
+Half a record after 24 kills of 40 was worse than the two bugs, which need a buffer that changes or vanishes during its own call. So the first piece again writes the whole call, now also at an offset. Each old failure has an answer:
+
+| What went wrong | Now |
+|---|---|
+| A buffer vanished, and the call ended short | Only private memory that is all readable is written ahead. Other buffers go piece by piece. |
+| A piece whose bytes had changed was written twice | It is only answered, if its thread is still in that call. |
+| A later piece was taken for the first, after a look had timed out | A descriptor remembers that it may be in a call, and then nothing is written ahead. An inherited one starts so. |
+| A successor would write the other pieces again (by reading) | An upgrade waits for them. After a crash the job is barred. |
+
+To gather the pieces was not built: after a crash, a call with `O_SYNC` would count bytes that are nowhere.
+
+Left: if a program unmaps its buffer during the call, the file has more of that buffer than the call has counted. So it may after a crash of the node. An inherited descriptor goes piece by piece until it sends a request that must be a call's last.
+
+`an_append_of_many_segments_is_not_torn_by_another_nodes` demands all 600 bytes again. `a_killed_caller_leaves_no_half_…` and `a_killed_node_leaves_no_half_…` are beside it. Nothing tests the bar after a crash.
+
+Without the kernel's setting, each write of 256 bytes or more now reads a file of `/proc`. A `writev` takes a look from another thread. Neither was measured.
 
 ## The kernel's setting
 

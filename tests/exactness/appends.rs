@@ -338,13 +338,12 @@ fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> Strin
     fs::read_to_string(farm.path(1, "log")).unwrap()
 }
 
-/// The second request is held until the other node's append has returned, so the call can only end short.
 #[test]
 fn an_append_of_many_segments_is_not_torn_by_another_nodes() {
     let farm = Farm::new(2);
     let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
-    let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 256));
-    assert_eq!(found, "a".repeat(256) + "b");
+    let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 600));
+    assert_eq!(found, "a".repeat(600) + "b");
     // Calls that look alike, and whose requests do, are each written once.
     for count in [512, 512, 256, 1024, 257] {
         assert_eq!(log.write_vectored(&vec![IoSlice::new(b"c"); count]).unwrap(), count);
@@ -484,13 +483,62 @@ os.writev(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT | os.O_APPEND), [b'a'] *
 
 #[test]
 fn a_first_append_by_flag_of_many_segments_is_not_torn() {
+    let farm = Farm::new(2);
+    let log = File::create(farm.path(0, "log")).unwrap();
+    let found = append_inside(&farm, |parts| _ = pwritev2(&log, parts, 0, ReadWriteFlags::APPEND).unwrap());
+    assert_eq!(found, "a".repeat(600) + "b", "the log");
+}
+
+#[test]
+fn a_write_of_many_segments_at_an_offset_is_not_torn() {
+    let farm = Farm::new(2);
+    let mut log = File::create(farm.path(0, "log")).unwrap();
+    let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 600));
+    assert_eq!(found, "a".repeat(600) + "b");
+}
+
+#[test]
+fn a_write_of_many_segments_from_a_shared_mapping_is_not_torn() {
     known_bug("scattered-write-is-torn", "the log", || {
-        let farm = Farm::new(2);
-        let log = File::create(farm.path(0, "log")).unwrap();
-        let found =
-            append_inside(&farm, |parts| _ = pwritev2(&log, parts, 0, ReadWriteFlags::APPEND).unwrap());
+        let (farm, source) = (Farm::new(2), tempfile::tempfile().unwrap());
+        source.write_all_at(b"a", 0).unwrap();
+        let (mut log, mapping) = (File::create(farm.path(0, "log")).unwrap(), Mapping::new(&source, 1, true));
+        // SAFETY: only the kernel reads it, and the mapping outlives the call.
+        #[allow(unsafe_code)]
+        let part = IoSlice::new(unsafe { std::slice::from_raw_parts(mapping.address(), 1) });
+        let found = append_inside(&farm, |_| _ = log.write_vectored(&[part; 600]).unwrap());
         assert_eq!(found, "a".repeat(600) + "b", "the log");
     });
+}
+
+#[test]
+fn a_killed_caller_leaves_no_half_of_an_append_of_many_segments() {
+    let script = "import os, time
+for round in range(40):
+    log = os.open(f'0/log{round}', os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+    if not (child := os.fork()):
+        while True: os.writev(log, [b'a' * 10] * 300)
+    while not os.fstat(log).st_size: time.sleep(0.001)
+    time.sleep(round / 3000); os.kill(child, 9); os.wait(); os.close(log)
+    assert os.stat(f'1/log{round}').st_size % 3000 == 0";
+    let farm = Farm::new(2);
+    farm.shell(&format!("python3 -c \"{script}\""));
+    farm.finish();
+}
+
+#[test]
+fn a_killed_node_leaves_no_half_of_an_append_of_many_segments() {
+    let farm = Farm::new(2);
+    let (node, mut options) = (farm.node(0), File::options());
+    let mut log =
+        options.append(true).create(true).custom_flags(libc::O_SYNC).open(node.path("log")).unwrap();
+    node.set_failpoints("fuse.write.begin hold 1");
+    std::thread::scope(|scope| {
+        scope.spawn(|| log.write_vectored(&[IoSlice::new(b"a"); 600]));
+        node.wait_for_failpoint("fuse.write.begin");
+        node.kill();
+    });
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), [b'a'; 600]);
 }
 
 #[test]

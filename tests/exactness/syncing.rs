@@ -8,7 +8,7 @@ use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
-use allmend_env::{known_race, skipped};
+use allmend_env::skipped;
 use rustix::mount::{UnmountFlags, unmount};
 
 use super::rig::{PAGE, read_write};
@@ -51,12 +51,7 @@ fn what_was_done_before_syncfs_survives_its_node_also_one_that_has_replaced_a_de
 
 #[test]
 fn what_was_done_before_syncfs_survives_its_node_on_the_oldest_kernel() {
-    known_race("syncfs-makes-nothing-durable", "the pixels are gone", || {
-        kill_after_syncfs(Farm::with(
-            2,
-            Setup { mount_options: vec!["--oldest-kernel"], ..Setup::default() },
-        ));
-    });
+    kill_after_syncfs(Farm::with(2, Setup { mount_options: vec!["--oldest-kernel"], ..Setup::default() }));
 }
 
 /// A plain `sync` does this to every file system in turn, and so would disturb the nodes of other tests.

@@ -56,6 +56,8 @@ pub struct Features {
     pub rereads_from_start: bool,
     /// Whether a ring's operation at offset -1 may leave the position where it was. See `calls/positions.rs`.
     pub keeps_position: bool,
+    /// Whether it tells of `sync` and `syncfs`. See `calls/confirming.rs`.
+    pub tells_of_syncs: bool,
     /// After how many pages of its buffer a write is cut, if that can happen to one of up to 1 MiB (`fuse_get_user_pages`).
     pub cuts_writes_at_pages: Option<u16>,
 }
@@ -77,6 +79,7 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
         copies_raise_size: minor >= 36 && !oldest_kernel,
         rereads_from_start: (40..46).contains(&minor),
         keeps_position: minor < 46,
+        tells_of_syncs: features & feature::HAS_SYNCFS != 0 || kernel.passes_on_syncs(),
         cuts_writes_at_pages: (pages < enough).then_some(pages),
     })
 }

@@ -152,7 +152,17 @@ pub trait Kernel {
     /// The call that this request belongs to. To place an asynchronous one is costly, and is done only if it `needs_place`.
     fn write_call(&self, write: Write, _needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
         let place = if write.is_appender { Place::End } else { Place::Offset };
-        Box::pin(async move { WriteCall { place, bytes_to_come: 0 } })
+        Box::pin(async move { WriteCall::at(place) })
+    }
+
+    /// False if a glance shows that this request is all of its call.
+    fn may_be_a_piece(&self, _write: &Write) -> bool {
+        false
+    }
+
+    /// Whether the mount is of a type that is told of `sync` and `syncfs`, whatever the handshake says.
+    fn passes_on_syncs(&self) -> bool {
+        true
     }
 
     /// Whether `thread` is seen to run a 32-bit program. It must be waiting for a reply, so that no `execve` holds this up.
@@ -490,6 +500,17 @@ pub struct WriteCall {
     pub place: Place,
     /// How many bytes follow, if this looks like the first of several requests of a call that is no longer than one.
     pub bytes_to_come: u64,
+    /// All the bytes of such a call, if they begin with this request's, and no other process can take its buffer away.
+    pub whole: Option<Bytes>,
+    /// False if this is seen to be no earlier request than the last of such a call.
+    pub may_go_on: bool,
+}
+
+impl WriteCall {
+    /// One of which only the `place` is known.
+    pub fn at(place: Place) -> Self {
+        Self { place, bytes_to_come: 0, whole: None, may_go_on: true }
+    }
 }
 
 /// Where a write is meant to go. The kernel passes on neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).

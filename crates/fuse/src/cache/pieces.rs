@@ -1,10 +1,14 @@
-//! Keeping other writes out of an append that the kernel sends in several requests, its *pieces*.
+//! Keeping a write whole that the kernel sends in several requests, its *pieces*.
 //!
 //! `fuse_direct_io` cuts a call when a request has no room for another page, and each segment of a `writev` takes at
 //! least one. No request says that more will follow, so the node looks at the length of the call.
 //! None of this is needed where `fs.fuse.max_pages_limit` is as high as our packages set it.
 //!
-//! Each piece writes its own bytes, and only directly behind the piece before it. If the file ends elsewhere by then,
+//! If the buffer is in the caller's private memory, the first piece writes all of it, *ahead*, and the others are only
+//! answered. So neither a kill nor another node can tear it.
+//!
+//! Any other buffer can vanish meanwhile. Then each piece of an append writes its own bytes,
+//! and only directly behind the piece before it. If the file ends elsewhere by then,
 //! the piece fails, and the call returns the count of those before it. To make that rare, a recall of the lock and a
 //! write through another inode wait for the last piece. So a wrong look costs time or a short count, and never a byte.
 
@@ -13,6 +17,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{sleep, timeout};
+use bytes::Bytes;
 use tokio::sync::Notify;
 
 use crate::kernel::{Kernel, Place, Write};
@@ -40,12 +45,28 @@ pub struct Append {
     length: u64,
     written: Cell<u64>,
     is_awaited: Cell<bool>,
+    /// All its bytes, if they have been written ahead. It may then be a write at an offset too.
+    whole: Option<Bytes>,
 }
 
 impl Append {
     /// Where the next piece must go.
     pub fn end(&self) -> u64 {
         self.start + self.written.get()
+    }
+
+    pub fn is_written_ahead(&self) -> bool {
+        self.whole.is_some()
+    }
+
+    /// Whether what has been written ahead goes on with the bytes of `piece`.
+    pub fn has_foreseen(&self, piece: &Write) -> bool {
+        self.whole.as_ref().is_some_and(|it| it[self.written.get() as usize..].starts_with(&piece.data))
+    }
+
+    /// Whether `piece` has completed it, and could not be the first of another call like it.
+    pub fn ends_unlike_its_start(&self, piece: &Write) -> bool {
+        self.written.get() == self.length && piece.data.len() != self.first.data.len()
     }
 
     /// Whether its thread is seen to have left the call.
@@ -78,16 +99,26 @@ pub enum Ended {
 impl Pieces {
     /// Notes that the `first` piece of a call has gone to `start`. This must be done in the turn in which the file system
     /// has let go of the lock.
-    pub fn begin(&self, inode: NodeId, first: &Write, start: u64, bytes_to_come: u64) {
+    pub fn begin(
+        &self,
+        inode: NodeId,
+        first: &Write,
+        start: u64,
+        bytes_to_come: u64,
+        whole: Option<Bytes>,
+    ) -> Rc<Append> {
         let written = first.data.len() as u64;
-        self.unfinished.borrow_mut().push(Rc::new(Append {
+        let append = Rc::new(Append {
             inode,
             first: Write { is_answered: true, ..first.clone() },
             start,
             length: written + bytes_to_come,
             written: written.into(),
             is_awaited: true.into(),
-        }));
+            whole,
+        });
+        self.unfinished.borrow_mut().push(append.clone());
+        append
     }
 
     /// The append of which `write` is the next piece. The kernel keeps an inode locked throughout a call
@@ -115,12 +146,12 @@ impl Pieces {
         self.finished.notify_waiters();
     }
 
-    /// Whether there is an append to wait for.
+    /// Whether there is an append for which other writers must wait.
     pub fn are_awaited(&self) -> bool {
-        self.awaited().is_some()
+        self.awaited().is_some_and(|it| !it.is_written_ahead())
     }
 
-    /// Whether one of those comes through `inode`.
+    /// Whether a piece is expected through `inode`.
     pub fn are_awaited_through(&self, inode: NodeId) -> bool {
         self.unfinished.borrow().iter().any(|append| append.inode == inode && append.is_awaited.get())
     }
@@ -134,17 +165,24 @@ impl Pieces {
     }
 
     fn awaited(&self) -> Option<Rc<Append>> {
-        self.unfinished.borrow().iter().find(|append| append.is_awaited.get()).cloned()
+        self.unfinished
+            .borrow()
+            .iter()
+            .filter(|it| it.is_awaited.get())
+            .min_by_key(|it| it.is_written_ahead())
+            .cloned()
     }
 
-    /// Waits for that append. If it is not over when this returns, nobody waits for it again.
+    /// Waits for an append. If it is not over when this returns, other writers do not wait for it again.
     pub async fn outlast(&self, kernel: &dyn Kernel) {
         let Some(append) = self.awaited() else { return };
-        let finished = async {
-            while self.awaited().is_some_and(|other| Rc::ptr_eq(&other, &append)) {
-                self.finished.notified().await;
-            }
-        };
+        if timeout(PIECES_MAX, self.follow(&append, kernel)).await.is_err() && !append.is_written_ahead() {
+            append.is_awaited.set(false);
+        }
+    }
+
+    /// Ready once `append` is finished, or its thread is no longer seen in its call.
+    pub async fn follow(&self, append: &Rc<Append>, kernel: &dyn Kernel) {
         let left = async {
             sleep(LOOK_EVERY).await;
             while append.has_ended(kernel).await == Ended::No {
@@ -153,8 +191,20 @@ impl Pieces {
         };
         tokio::select! {
             biased;
-            () = finished => {}
-            _ = timeout(PIECES_MAX, left) => append.is_awaited.set(false),
+            () = self.until_finished(append) => {}
+            () = left => append.is_awaited.set(false),
+        }
+    }
+
+    /// Forgets an append whose thread has gone, after a time in which a wrong look would have shown.
+    pub async fn forget_soon(&self, append: &Rc<Append>) {
+        _ = timeout(PIECES_MAX, self.until_finished(append)).await;
+        self.finish(append);
+    }
+
+    async fn until_finished(&self, append: &Rc<Append>) {
+        while self.unfinished.borrow().iter().any(|other| Rc::ptr_eq(other, append)) {
+            self.finished.notified().await;
         }
     }
 }

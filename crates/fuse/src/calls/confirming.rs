@@ -5,6 +5,9 @@
 //! exited has lost nothing, and it does not matter whose job it was a step of. Nobody looks at the close of a shell's
 //! redirection, so a write to standard output or error is no exception.
 //!
+//! **On a mount that is not told of `sync` and `syncfs`, that holds with no exception.** Those calls succeed there without
+//! a request, so nothing may be left for them to do.
+//!
 //! A handler whose reply the kernel keeps must fix that reply after its last wait. So it is the handler that calls
 //! [`Adapter::confirm_change`], but no handler decides whether to.
 
@@ -16,11 +19,15 @@ use super::{Adapter, Answer, errno};
 use crate::protocol::abi::Opcode;
 
 impl Adapter {
+    pub(super) fn misses_syncs(&self) -> bool {
+        !self.cache.features.tells_of_syncs
+    }
+
     /// Must follow every change that no close will confirm.
     pub(super) async fn confirm_change(&self) {
-        if self.succession.get().is_some() {
+        if self.succession.get().is_some() || self.misses_syncs() {
             failpoint("fuse.confirm.begin").await;
-            // It fails only if the node has stopped, and then `carry_out_admitted` lets no success out.
+            // It fails only if the node has stopped, and then no success is let out.
             _ = Box::pin(self.fs.commit_all()).await;
         }
     }
@@ -34,7 +41,7 @@ impl Adapter {
 
     /// The same for a file that is made by an `open` with these `flags`.
     pub(super) async fn confirm_creation(&self, flags: u32) {
-        if rights_for(flags) & WRITE == 0 || self.is_exported() {
+        if rights_for(flags) & WRITE == 0 || self.is_exported() || self.misses_syncs() {
             self.confirm_change().await;
         }
     }
@@ -55,6 +62,9 @@ impl Adapter {
         if answer.is_ok() && !is_exempt(opcode) && now() >= self.fs.cluster().lease_end() {
             Box::pin(self.fs.cluster().lease()).await.map_err(|stopped| errno(stopped.into()))?;
         }
+        if answer.is_ok() && self.misses_syncs() && is_change(opcode) {
+            self.fs.expect_not_stopped().map_err(errno)?;
+        }
         answer
     }
 }
@@ -63,7 +73,11 @@ impl Adapter {
 /// keeps these answers, so no wait may come after them.
 fn is_exempt(opcode: Opcode) -> bool {
     use Opcode::*;
-    matches!(opcode, Lookup | Getattr | Statx | Getxattr | Open | Read | Lseek)
-        || matches!(opcode, Write | Copy | Setattr | Fallocate | Create | Tmpfile)
+    matches!(opcode, Lookup | Getattr | Statx | Getxattr | Open | Read | Lseek) || is_change(opcode)
+}
+
+fn is_change(opcode: Opcode) -> bool {
+    use Opcode::*;
+    matches!(opcode, Write | Copy | Setattr | Fallocate | Create | Tmpfile)
         || matches!(opcode, Mknod | Mkdir | Symlink | Link | Unlink | Rmdir | Rename | Rename2)
 }

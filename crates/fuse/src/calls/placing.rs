@@ -1,21 +1,20 @@
 //! Where a write goes.
 //!
-//! An append goes to the true end of the file, whatever offset the kernel has worked out for it. If it comes in several
-//! requests, no other write lands inside what the call reports as written (`cache/pieces.rs`).
-//!
-//! Every request writes its own bytes, or fails.
+//! An append goes to the true end of the file, whatever offset the kernel has worked out for it. A call that comes in several
+//! requests is kept whole (`cache/pieces.rs`).
 
 use std::rc::Rc;
 
-use allmend_env::{Bug, planted};
+use allmend_env::{Bug, planted, spawn, timeout};
 use allmend_fs::{Caller, Error, WriteAt};
+use bytes::Bytes;
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::{Adapter, errno};
 use crate::cache::inodes::Inode;
-use crate::cache::pieces::{Append, Ended};
-use crate::kernel::{Place, Write};
+use crate::cache::pieces::{Append, Ended, PIECES_MAX};
+use crate::kernel::{Place, Write, WriteCall};
 use crate::protocol::abi::TRANSFER_BYTES_MAX;
 
 /// A `WRITE`, with what it has come through and from whom.
@@ -31,6 +30,8 @@ struct Writing<'a> {
 enum Part<'a> {
     /// So many bytes follow it, in other requests that are to be kept together with it. Mostly none do.
     First(u64),
+    /// It is the first, and writes all these bytes of its call.
+    Whole(&'a Bytes),
     Later(&'a Rc<Append>),
 }
 
@@ -63,9 +64,16 @@ impl Adapter {
         let may_be_torn = may_be_cut && (write.is_appender || may_append && open.is_shared.get());
         let mut call = if is_astray || may_be_torn {
             Some(kernel.write_call(write.clone(), is_astray).await)
+        } else if may_be_cut && kernel.may_be_a_piece(write) {
+            // The look may wait for a `munmap` or an `execve` that waits for this request.
+            let look = timeout(PIECES_MAX, kernel.write_call(write.clone(), false));
+            Some(look.await.unwrap_or(WriteCall::at(Place::Unknown)))
         } else {
             None
         };
+        // A later piece can look just like the first.
+        let is_first =
+            !open.may_be_in_a_call.replace(may_be_cut && call.as_ref().is_some_and(|it| it.may_go_on));
         let mut at = match () {
             () if planted(Bug::AppendAtOldEnd) => WriteAt::Offset(offset),
             () if write.is_appender && call.as_ref().is_none_or(|it| it.place != Place::Offset) => {
@@ -74,10 +82,15 @@ impl Adapter {
             () if may_append => WriteAt::EndAt(offset),
             () => WriteAt::Offset(offset),
         };
-        while !self
-            .write_at(&writing, at, Part::First(call.as_ref().map_or(0, |it| it.bytes_to_come)))
-            .await?
-        {
+        loop {
+            let part = match &call {
+                Some(WriteCall { whole: Some(whole), .. }) if is_first => Part::Whole(whole),
+                Some(call) if write.is_appender || open.is_shared.get() => Part::First(call.bytes_to_come),
+                _ => Part::First(0),
+            };
+            if self.write_at(&writing, at, part).await? {
+                return Ok(at != WriteAt::Offset(offset));
+            }
             if call.as_ref().is_none_or(|it| it.place == Place::Unknown) {
                 call = Some(kernel.write_call(write.clone(), true).await);
             }
@@ -87,7 +100,6 @@ impl Adapter {
                 _ => WriteAt::Offset(offset),
             };
         }
-        Ok(at != WriteAt::Offset(offset))
     }
 
     /// The same for a write that is known to be no append.
@@ -105,8 +117,13 @@ impl Adapter {
     /// Puts a request behind the last piece of `append`, or ends that call short. False if the request proves to be of
     /// another call, and has yet to be written.
     async fn put_later_piece(&self, writing: &Writing<'_>, append: &Rc<Append>) -> Result<bool, Errno> {
+        if append.is_written_ahead() {
+            return self.count_piece(writing, append).await;
+        }
         let outcome = self.write_at(writing, WriteAt::EndAt(append.end()), Part::Later(append)).await;
-        if outcome != Ok(true) {
+        if outcome == Ok(true) && append.ends_unlike_its_start(writing.write) {
+            writing.open.may_be_in_a_call.set(false);
+        } else if outcome != Ok(true) {
             writing.inode.file.pages().pieces.finish(append);
         }
         if outcome == Ok(false) && append.has_ended(&*self.cache.kernel).await != Ended::Yes {
@@ -117,10 +134,42 @@ impl Adapter {
         outcome
     }
 
+    /// The same for a call that has been written ahead. Its buffer may have changed since, and then either bytes are right.
+    async fn count_piece(&self, writing: &Writing<'_>, append: &Rc<Append>) -> Result<bool, Errno> {
+        let (kernel, write, pieces) =
+            (&*self.cache.kernel, writing.write, &writing.inode.file.pages().pieces);
+        let ended = match () {
+            () if append.has_foreseen(write) => Ended::No,
+            () if kernel.write_call(write.clone(), false).await.whole.is_some() => Ended::Yes,
+            () => append.has_ended(kernel).await,
+        };
+        if ended == Ended::No {
+            pieces.advance(append, write);
+            return Ok(true);
+        }
+        pieces.finish(append);
+        if ended == Ended::Yes { Ok(false) } else { Err(Errno::IO) }
+    }
+
+    /// Notes that all of a call has gone to `start`. A successor would write its other pieces again, so until those are
+    /// answered the job ends with this node.
+    fn expect_pieces(&self, &Writing { inode, open, write, .. }: &Writing<'_>, start: u64, whole: &Bytes) {
+        let (file, bytes_to_come) = (inode.file.clone(), (whole.len() - write.data.len()) as u64);
+        let append = file.pages().pieces.begin(inode.id, write, start, bytes_to_come, Some(whole.clone()));
+        let (kernel, stake) = (self.cache.kernel.clone(), self.stake_job_of(write.thread));
+        open.may_be_in_a_call.set(false);
+        spawn(async move {
+            file.pages().pieces.follow(&append, &*kernel).await;
+            stake.into_iter().for_each(|take_out| take_out());
+            file.pages().pieces.forget_soon(&append).await;
+        });
+    }
+
     /// Writes `at` that place. False if that is an end which the file does not have, and then nothing is written.
     async fn write_at(&self, writing: &Writing<'_>, at: WriteAt, part: Part<'_>) -> Result<bool, Errno> {
         let &Writing { inode, open, write, sender } = writing;
-        let (file, pieces, length) = (&inode.file, &inode.file.pages().pieces, write.data.len() as u64);
+        let data = if let Part::Whole(whole) = part { whole } else { &write.data };
+        let (file, pieces, length) = (&inode.file, &inode.file.pages().pieces, data.len() as u64);
         let bytes = match at {
             WriteAt::End => None,
             WriteAt::Offset(start) | WriteAt::EndAt(start) | WriteAt::Within(start) => {
@@ -139,22 +188,26 @@ impl Adapter {
             Box::pin(pieces.outlast(&*self.cache.kernel)).await;
         };
         file.note_change();
-        let outcome = self.fs.write_for(&open.handle, at, &write.data, sender).await;
+        let outcome = self.fs.write_for(&open.handle, at, data, sender).await;
         if matches!(outcome, Err(Error::Displaced)) {
             open.is_shared.set(true);
             return Ok(false);
         }
         if let Ok((start, growth)) = &outcome {
             match (part, at) {
+                (Part::Whole(whole), _) => self.expect_pieces(writing, *start, whole),
                 (Part::First(0), _) | (_, WriteAt::Offset(_)) => {}
-                (Part::First(bytes_to_come), _) => pieces.begin(inode.id, write, *start, bytes_to_come),
+                (Part::First(bytes_to_come), _) => {
+                    _ = pieces.begin(inode.id, write, *start, bytes_to_come, None)
+                }
                 (Part::Later(append), _) => pieces.advance(append, write),
             }
             open.is_shared.update(|was| was || !growth.is_empty());
             // The kernel sees to the inode that the call has come through, but not at once.
             let reached = start + length;
-            let is_left =
-                inode.size.may_be_below(reached) && inode.filled.is_empty() && *start <= write.offset;
+            let is_left = inode.size.may_be_below(reached)
+                && inode.filled.is_empty()
+                && reached <= write.offset + write.data.len() as u64;
             if is_left {
                 inode.size.falls_behind();
             }

@@ -39,6 +39,11 @@ impl Glances {
         self.registers(thread).map(|call| is_creating_in(thread, call))
     }
 
+    /// Whether `thread` is seen in a plain write of so many `bytes`.
+    pub fn is_writing(&self, thread: u32, bytes: usize) -> bool {
+        matches!(self.registers(thread), Some((libc::SYS_write | libc::SYS_pwrite64, [_, _, count, ..])) if count == bytes as u64)
+    }
+
     fn registers(&self, thread: u32) -> Option<Call> {
         let began = Some(now()).filter(|began| self.none_until.get() <= *began)?;
         let (call, length) = (registers_at_once(thread), began.elapsed());

@@ -11,15 +11,16 @@ use crate::callers::dialects::FOREIGN;
 use crate::callers::procfs::{is_ring_worker, read};
 use crate::callers::submissions::{Operation, Submission, Submissions};
 use crate::callers::syscall::{
-    Call, Descriptors, Memory, is_worker, registers, registers_of_waiter, stack, submissions,
+    Call, Descriptors, Memory, hex, is_worker, maps, registers, registers_of_waiter, stack, submissions,
 };
+use crate::mountpoint::Connection;
 use crate::threads::spawn_blocking;
 
 /// See [`Kernel::write_call`](allmend_fuse::Kernel::write_call).
-pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
+pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> WriteCall {
     let call = if write.is_answered { registers(write.thread) } else { registers_of_waiter(write.thread) };
     let memory = Memory::of(write.thread);
-    let placed = |place| WriteCall { place, bytes_to_come: 0 };
+    let placed = WriteCall::at;
     let (segments, flags) = match call {
         Some((libc::SYS_write | libc::SYS_pwrite64, [_, address, count, ..])) => {
             (memory.buffer(false, address, count), 0)
@@ -42,10 +43,38 @@ pub fn write_call(write: &Write, needs_place: bool) -> WriteCall {
             });
         }
     };
-    let is_first = total(&segments) <= TRANSFER_BYTES_MAX as u64
-        && matches!(request_lengths(&segments, write.cut_at_pages)[..], [first, _, ..] if first == write.data.len());
+    let is_short = total(&segments) <= TRANSFER_BYTES_MAX as u64;
+    let mut before_last = if is_short { request_lengths(&segments, write.cut_at_pages) } else { Vec::new() };
+    before_last.pop();
+    let is_first = before_last.first() == Some(&write.data.len());
     let length = if is_first { total(&segments).min(room_for(write)) } else { 0 };
-    WriteCall { place: place_by(write, flags), bytes_to_come: length.saturating_sub(write.data.len() as u64) }
+    let bytes_to_come = length.saturating_sub(write.data.len() as u64);
+    let is_wanted =
+        bytes_to_come > 0 && !write.is_answered && is_private(write.thread, &segments, connection);
+    let mut whole =
+        is_wanted.then(|| memory.gather(&segments)).flatten().filter(|it| it.starts_with(&write.data));
+    whole.iter_mut().for_each(|it| it.truncate(length as usize));
+    WriteCall {
+        place: place_by(write, flags),
+        bytes_to_come,
+        whole: whole.map(Into::into),
+        may_go_on: segments.is_empty() || before_last.contains(&write.data.len()),
+    }
+}
+
+/// Whether these `segments` lie in no shared mapping, and in none of a file of the mount with this `connection`.
+fn is_private(thread: u32, segments: &[Range<u64>], connection: Connection) -> bool {
+    let our_device = format!("{:02x}:{:02x}", connection.major, connection.minor);
+    let shared = |line: &str| {
+        let mut fields = line.split_ascii_whitespace();
+        let ((start, end), rights, device) =
+            (fields.next()?.split_once('-')?, fields.next()?, fields.nth(1)?);
+        (rights.ends_with('s') || device == our_device).then_some(hex(start)?..hex(end)?)
+    };
+    let (maps, is_used) = (maps(thread), |it: Range<u64>| {
+        segments.iter().any(|part| part.start.max(it.start) < part.end.min(it.end))
+    });
+    !maps.is_empty() && !maps.lines().filter_map(shared).any(is_used)
 }
 
 fn place_by(write: &Write, flags: u32) -> Place {

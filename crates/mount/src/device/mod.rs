@@ -232,8 +232,17 @@ impl Kernel for Device {
     }
 
     fn write_call(&self, write: Write, needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
-        let look = spawn_blocking(move || writers::write_call(&write, needs_place));
-        look.map(|call| call.unwrap_or(WriteCall { place: Place::Doubtful, bytes_to_come: 0 })).boxed_local()
+        let connection = self.connection;
+        let look = spawn_blocking(move || writers::write_call(&write, needs_place, connection));
+        look.map(|call| call.unwrap_or(WriteCall::at(Place::Doubtful))).boxed_local()
+    }
+
+    fn may_be_a_piece(&self, write: &Write) -> bool {
+        !self.glances.is_writing(write.thread, write.data.len())
+    }
+
+    fn passes_on_syncs(&self) -> bool {
+        self.connection.major != 0
     }
 
     fn has_short_words(&self, thread: u32) -> bool {

@@ -48,7 +48,9 @@ impl Kind {
             match with_block_device(&options.source, || mount(options, self)) {
                 Ok(mounted) => return Ok(mounted),
                 Err(error) => {
-                    tracing::warn!("`sync` will not wait for this mount: it has no loop device ({error})")
+                    tracing::warn!(
+                        "`sync` will not wait for this mount, so every change waits for the disk: it has no loop device ({error})"
+                    )
                 }
             }
         }

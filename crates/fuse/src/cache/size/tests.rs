@@ -142,6 +142,7 @@ fn play_on_kernel(drops_after_write_back: bool, scene: impl AsyncFnOnce(&Slow, &
             copies_raise_size: false,
             rereads_from_start: false,
             keeps_position: false,
+            tells_of_syncs: true,
             cuts_writes_at_pages: None,
         };
         let cache = Cache::new(kernel.clone(), features, file(1), None);

@@ -123,6 +123,7 @@ impl Adapter {
                     || !it.file.receipts.are_in()
                     || !it.trust.receipts.are_in()
                     || it.file.has_truncators()
+                    || it.writers.get() > 0 && it.file.pages().pieces.are_awaited_through(it.id)
             });
             if files.is_empty() {
                 return;
@@ -132,6 +133,7 @@ impl Adapter {
                 crowd.run(async move {
                     inode.trust.receipts.wait(&*self.cache.kernel).await;
                     file.receipts.wait(&*self.cache.kernel).await;
+                    file.pages().pieces.outlast(&*self.cache.kernel).await;
                     self.cache.outlast_truncators(&file).await;
                     self.cache.drop_pages_in_turn(&file).await;
                 })

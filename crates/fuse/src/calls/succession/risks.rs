@@ -258,6 +258,13 @@ impl Succession {
 }
 
 impl Adapter {
+    /// Enters the job of `thread`, if the mount outlives its node. The result takes it out again.
+    pub(in crate::calls) fn stake_job_of(&self, thread: u32) -> Option<impl FnOnce() + use<>> {
+        let succession = self.succession.get()?.clone();
+        let record = succession.tables.risks.add(&Stake::Job(succession.jobs.member(thread)).to_words());
+        Some(move || succession.tables.risks.remove(record))
+    }
+
     /// Enters one who has closed `inode`, for as long as a neighbour's stores that he may have loaded are not durable.
     pub(super) fn record_stores_seen(&self, inode: &Inode, opener: Member) {
         if !inode.file.is_mapped() || inode.filled.is_empty() {

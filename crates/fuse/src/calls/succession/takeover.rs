@@ -231,6 +231,7 @@ impl Adapter {
             }
             let mapper = self.mapper_for(inode, flags).await;
             self.handles.as_number(number, || self.opened(inode, handle, flags, mapper));
+            self.handle(number).expect("it was added").may_be_in_a_call.set(true);
             last = Some(to_wire(&attr));
         }
         if inode.file.is_mapped() {
