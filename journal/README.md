@@ -171,6 +171,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
 - [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
 - [A page became dirty after its last close](bugs/a-page-became-dirty-after-its-last-close.md)
+- [A copy into a mapping was lost across an upgrade](bugs/a-copy-was-lost-across-an-upgrade.md)
+- [A full thin disk lost stores to space that was set aside](bugs/a-thin-disk-lost-stores-to-allocated-space.md)
 [docs/known-issues.md](../docs/known-issues.md) says what is left of each.
 
 - [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
@@ -286,6 +288,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Small files were charged wrongly](bugs/small-files-were-charged-wrongly.md)
 - [Unrelated directories blocked restores](bugs/unrelated-directories-blocked-restores.md)
 - [A change showed on another node before it showed on its own](bugs/a-change-showed-elsewhere-before-at-home.md)
+- [Writes that went backwards took gigabytes](bugs/backward-writes-took-gigabytes.md)
+- [A mapping kept a write that the disk had refused](bugs/a-mapping-kept-a-refused-write.md)
 - [A fenced node answered `statfs`](bugs/a-fenced-node-answered-statfs.md)
 - [A file handle was stale though its file existed](bugs/file-handles-do-not-last.md)
 - [Two tests fail on Linux 6.18](bugs/two-tests-fail-on-linux-6-18.md)

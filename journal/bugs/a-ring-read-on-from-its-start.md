@@ -56,9 +56,12 @@ A ring's read or write at offset -1 does not move the position on 6.18, since `k
 A request that falls inside its descriptor's last run of reads or writes costs a look at the ring. It is refused if an entry without an offset fits it, and none with an offset does. A wrong look costs an error, and never a byte.
 A program that seeks back and then uses offset -1 is refused too, on those kernels.
 
+A plain `write` into the bytes that such an operation has just transferred is now refused as well, and a plain `read` of those that it has read, even after an `lseek`. That costs a look at each write by a ring or with `O_DIRECT`.
+`a_plain_call_follows_a_rings_transfer_at_the_position_or_is_refused` shows it.
+
 ## What is left
 
-- **A plain `read` or `write` after a ring's at offset -1 still starts from the old position.** It cannot be told from one after an `lseek`. The same goes for an entry that cannot be seen, and for a read that a worker makes unannounced.
+- **A plain `read` after a ring's write at offset -1 still starts from the old position.** It cannot be told from one that reads back after an `lseek`. So does any call after an entry that cannot be seen, after a read that a worker makes unannounced or that is not the ring's first of that descriptor, or with a transfer at an offset in between.
 - Without the right to read stacks, a new read can be taken for the continuation of another that covers its offset, if one thread submits them together. With that right it takes a linked read.
 
 ## Test

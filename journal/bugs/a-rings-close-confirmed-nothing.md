@@ -34,7 +34,9 @@ That a program has an ordinary descriptor says nothing of which one it closes be
 So the search for descriptors has gone, and so has the memory of its result (`calls/rings.rs`). Each write by a ring is confirmed, unless its own entry is seen to name an ordinary descriptor,
 no ring of the program is hidden, and no entry writes to a registered file. The look can still be misled if the write's entry has been reused, and another in a busy ring has its file, offset and length.
 
-To confirm every write by a ring would need no entries at all. It was not chosen, since a commit for each write would fall on all programs that use io_uring and register nothing.
+## The third fix
+
+Every write by a ring is confirmed, which needs no entries at all. That commit also falls on programs that register nothing. The test that demanded none for them now demands one. The misled look itself was never made to show.
 
 ## Test
 
@@ -42,7 +44,7 @@ To confirm every write by a ring would need no entries at all. It was not chosen
 
 ## Cost
 
-Each write through a direct descriptor costs a commit. So does each file that a ring makes, truncates or allocates to, and each write whose entry is not to be seen, as none is before Linux 6.10.
+Each write by a ring costs a commit. So does each file that a ring makes, truncates or allocates to.
 
 Without `O_DIRECT`, a worker's name is all that needs reading. With it, any write may be a ring's, so each costs a look. Medians for 4 KiB, in a debug build on a busy machine, in two runs:
 

@@ -35,7 +35,7 @@ None is dropped either if the watchdog is killed with its node, or could not sta
 ## Test
 
 `a_paused_node_loses_the_pages_that_lie_behind_and_between…` and `a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one…`, in `tests/coherence/stale_pages.rs`.
-Also `a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor`. For the rest, `a_forced_unmount_leaves_no_pages` there.
+Also `a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor`. For the rest, `a_forced_unmount_leaves_no_pages` and `…_among_thousands_of_dirty_ones` there.
 
 ## Cost
 

@@ -24,7 +24,7 @@ But a pin makes its page dirty, so a write-back comes before every such drop. Th
 ## What is left
 
 - The bytes are not saved, and the mapping shows the old ones.
-- A copy goes unnoticed if its pin outlasts 32 MiB of later write-backs, the file's last mapper, or the node, as in an upgrade. So does one into a page that the node could not reach in 3 s.
+- A copy goes unnoticed if its pin outlasts 32 MiB of later write-backs or the file's last mapper, and [some that outlast an upgrade](../bugs/a-copy-was-lost-across-an-upgrade.md). So does one into a page that the node could not reach in 3 s.
 - Another node's `fsync` fails only once this one has looked, which it does every 0.3 s. It can take two looks.
 - Before Linux 6.16 a page can go before its write-back has arrived, and then has no witness. No such kernel was tried.
 

@@ -254,6 +254,24 @@ fn a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one_and_keeps
 }
 
 #[test]
+fn a_paused_node_loses_a_page_that_lies_among_thousands_of_dirty_ones() {
+    known_race("pages-stay-behind-a-busy-one", "the page is still there", || {
+        let (farm, page) = (Farm::new(1), rustix::param::page_size());
+        let node = farm.node(0);
+        let file = File::options().read(true).write(true).create_new(true).open(node.path("file")).unwrap();
+        file.set_len(2000 * page as u64).unwrap();
+        let mapping = Mapping::new(&file, 2000 * page, true);
+        (0..2000).for_each(|index| _ = mapping.get(index * page));
+        (0..2000).filter(|index| *index != 1).for_each(|index| mapping.set(index * page, 1));
+        node.pause();
+        std::thread::sleep(Duration::from_secs(5));
+        let is_cached = mapping.is_cached(page);
+        node.resume();
+        assert!(!is_cached, "the page is still there");
+    });
+}
+
+#[test]
 fn a_forced_unmount_leaves_no_pages_of_a_file_that_has_a_descriptor() {
     let farm = Farm::new(1);
     let node = farm.node(0);

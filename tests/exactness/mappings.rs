@@ -430,3 +430,59 @@ fn the_write_back_of_a_store_undoes_no_time_that_was_set_after_it() {
         }
     });
 }
+
+#[test]
+fn a_mapping_does_not_go_on_showing_a_write_that_the_disk_has_refused() {
+    let farm = Farm::new(1);
+    farm.shell("fallocate -l 24M 0/file");
+    farm.unmount_all();
+    let inode = farm.must(["inspect", &farm.url(), "inode", "/file"]);
+    let ranges = inode.split(": blocks ").skip(1).map(|extent| {
+        let mut blocks = extent.split(|it: char| !it.is_ascii_digit()).map(|it| it.parse::<u64>().unwrap());
+        let (start, end) = (blocks.next().unwrap() * 4096, (blocks.next().unwrap() + 1) * 4096);
+        format!(r#"{{"offset":{start},"bytes":{},"reads":false,"writes":true}}"#, end - start)
+    });
+    let fault = format!("bad_ranges=[{}]", Vec::from_iter(ranges).join(","));
+    let path = farm.mount(0).path("file");
+    farm.must(["disk", "faults", "--dir", farm.dir().join("disk").to_str().unwrap(), &fault]);
+    let file = File::options().write(true).open(&path).unwrap();
+    // This uses up the spare sectors.
+    assert!(file.write_all_at(&vec![1; 12 << 20], 4 << 20).and(file.sync_all()).is_err());
+    let mapping = Mapping::new(&File::open(&path).unwrap(), 4 << 20, false);
+    let is_refused = |offset: &usize| {
+        file.write_all_at(&[7; 4 * PAGE], *offset as u64).unwrap();
+        std::hint::black_box(mapping.get(*offset));
+        file.sync_all().is_err()
+    };
+    // A part of the first may get the last spares.
+    let offset = (0..4 << 20).step_by(4 * PAGE).filter(is_refused).nth(1).unwrap();
+    let mut byte = [0];
+    File::open(&path).unwrap().read_exact_at(&mut byte, offset as u64).unwrap();
+    assert_eq!(mapping.get(offset), byte[0]);
+}
+
+#[test]
+fn stores_to_space_that_was_set_aside_outlast_a_full_thin_disk() {
+    allmend_env::known_race("a-thin-disk-lost-stores-to-allocated-space", "the stores", || {
+        let farm = Farm::empty(Default::default());
+        fs::create_dir_all(farm.dir().join("disk")).unwrap();
+        rustix::mount::mount(
+            "thin",
+            farm.dir().join("disk"),
+            "tmpfs",
+            rustix::mount::MountFlags::empty(),
+            c"size=300m",
+        )
+        .unwrap();
+        farm.start_disk();
+        farm.must(["mkfs", &farm.url(), "--slots", "4", "--journal-size", "8M"]);
+        farm.mount(0);
+        farm.shell("fallocate -l 4M 0/file; yes | dd of=0/filler bs=1M iflag=fullblock oflag=sync || true");
+        let mapping = Mapping::new(&read_write(&farm.path(0, "file")), 4 << 20, true);
+        (0..4 << 20).step_by(PAGE).for_each(|offset| mapping.set(offset, 1));
+        let is_synced = mapping.try_sync().is_ok();
+        drop(mapping);
+        rustix::mount::unmount(farm.dir().join("disk"), rustix::mount::UnmountFlags::DETACH).unwrap();
+        assert!(is_synced, "the stores are lost");
+    });
+}

@@ -88,6 +88,40 @@ fn a_lost_read_fails_an_unlock_though_the_node_has_found_it_before() {
     scene.finish();
 }
 
+#[test]
+fn a_lost_read_fails_the_close_of_a_reader_that_has_the_lock() {
+    let mut locker = None;
+    let scene = read_into_mapping(|scene| {
+        locker.insert(File::open(scene.farm.path(0, "target")).unwrap()).lock().unwrap();
+        drop(Mapping::new(&scene.here, PAGE, false));
+    });
+    // SAFETY: nothing else has the descriptor.
+    #[allow(unsafe_code)]
+    let outcome = unsafe { libc::close(std::os::fd::IntoRawFd::into_raw_fd(locker.unwrap())) };
+    assert!(outcome == -1 && scene.mapping.try_sync().is_err());
+    scene.finish();
+}
+
+#[test]
+fn a_lost_read_fails_another_nodes_sync_at_once() {
+    allmend_env::known_race("read-into-a-mapping-was-lost", "it is confirmed", || {
+        let scene = read_into_mapping(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
+        assert!(scene.there.sync_all().is_err(), "it is confirmed");
+    });
+}
+
+#[test]
+fn a_lost_read_is_reported_though_much_else_is_written_back_meanwhile() {
+    allmend_env::known_race("read-into-a-mapping-was-lost", "it is confirmed", || {
+        let mut others = Vec::new();
+        let scene = read_into_mapping(|scene| {
+            drop(Mapping::new(&scene.here, PAGE, false));
+            others.extend(["a", "b", "c"].map(|name| stored_to(&scene.farm, name, 3000)));
+        });
+        assert!(scene.mapping.try_sync().is_err(), "it is confirmed");
+    });
+}
+
 /// Maps a new file of node 0, and has all its `pages` written back.
 fn stored_to(farm: &Farm, name: &str, pages: usize) -> Mapping {
     File::create(farm.path(0, name)).unwrap().set_len((pages * PAGE) as u64).unwrap();

@@ -348,6 +348,33 @@ fn reads_across_the_end_of_a_file_get_its_bytes_once() {
     farm.finish();
 }
 
+#[test]
+fn a_plain_call_follows_a_rings_transfer_at_the_position_or_is_refused() {
+    if is_left_to_another_process() {
+        return;
+    }
+    let farm = Farm::new(1);
+    for (operation, next) in [(WRITE, WRITE), (READ, WRITE), (READ, READ)] {
+        let (path, mut buffer) = (farm.path(0, "file"), *b"ab");
+        fs::write(&path, "abcd").unwrap();
+        let file = File::options().read(true).write(true).open(&path).unwrap();
+        let ring = Ring::new(0);
+        assert_eq!(
+            ring.run(Entry { offset: u64::MAX, ..transfer(operation, &file, buffer.as_mut_ptr(), 2) }),
+            2
+        );
+        buffer = *b"cd";
+        let outcome = if next == WRITE {
+            rustix::io::write(&file, &buffer)
+        } else {
+            rustix::io::read(&file, &mut buffer)
+        };
+        assert!(matches!(outcome, Ok(2) | Err(rustix::io::Errno::SPIPE)));
+        assert_eq!((&buffer, &fs::read(&path).unwrap()[..]), (b"cd", &b"abcd"[..]));
+    }
+    farm.finish();
+}
+
 /// The same kernel does not move a descriptor's position. All that the node can do there is to refuse.
 #[test]
 fn transfers_at_the_position_follow_each_other_or_are_refused() {
@@ -634,8 +661,9 @@ fn create_frame(farm: &Farm, flags: libc::c_int) -> File {
     File::options().write(true).create_new(true).custom_flags(flags).open(farm.path(0, "frame")).unwrap()
 }
 
+/// The entry that seems to be its own may be of another write.
 #[test]
-fn a_rings_write_through_an_ordinary_descriptor_waits_for_no_commit() {
+fn a_rings_write_waits_for_a_commit_though_its_entry_names_an_ordinary_descriptor() {
     if is_left_to_another_process() {
         return;
     }
@@ -645,9 +673,9 @@ fn a_rings_write_through_an_ordinary_descriptor_waits_for_no_commit() {
         let file = create_frame(&farm, flags);
         farm.node(0).set_failpoints("fs.flush.before_commit sleep:1");
         assert_eq!(Ring::new(0).run(transfer(WRITE, &file, b"pi".as_ptr(), 2)), 2);
-        assert_eq!(commits(), 0);
+        assert_eq!(commits(), 1);
         drop(file);
-        wait_until("the close to be counted", || commits() == 1);
+        wait_until("the close to be counted", || commits() == 2);
         farm.finish();
     }
 }

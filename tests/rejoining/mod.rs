@@ -14,4 +14,5 @@ mod shell_jobs;
 mod supervisor;
 mod survivors;
 mod timed;
+mod transfers;
 mod upgrades;

@@ -39,6 +39,9 @@ pub trait KernelCache {
         Box::pin(async {})
     }
 
+    /// Writes to `file` are lost, which its pages may be showing. The lock is held, so this must only begin to drop them.
+    fn writes_lost(&self, _file: FileId) {}
+
     /// Whether it has an inode for `file`.
     fn knows(&self, _file: FileId) -> bool {
         false

@@ -175,12 +175,13 @@ pub trait Kernel {
         false
     }
 
-    /// Whether `write` may have come through a direct descriptor of `io_uring`, whose close sends no `FLUSH`.
-    fn uses_direct_descriptor(&self, _write: Write) -> LocalBoxFuture<'static, bool> {
+    /// Whether `thread`, which waits for a reply, may be carrying out an operation of `io_uring`.
+    fn may_be_in_a_ring(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
 
-    /// Whether this request is seen to be the first of a ring's operation at its descriptor's position.
+    /// Whether this request is seen to be the first of a ring's operation at its descriptor's position, or if it
+    /// [`Transfer::is_after_ring`], of any call there.
     fn goes_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
@@ -343,6 +344,12 @@ pub trait Kernel {
         Box::pin(async { true })
     }
 
+    /// The numbers of the files into whose mappings some sleeping call is copying, with their pages pinned. Reads from this
+    /// mount do not count.
+    fn files_being_copied_into(&self) -> LocalBoxFuture<'static, Option<Vec<u64>>> {
+        Box::pin(async { Some(Vec::new()) })
+    }
+
     /// The kernel holds back no write-back and no read-ahead while fewer than this many are unanswered.
     fn background_max(&self) -> u64 {
         u16::MAX.into()
@@ -467,6 +474,8 @@ pub enum Sight {
 #[derive(Clone, Copy)]
 #[allow(missing_docs, reason = "as in `Write`")]
 pub struct Transfer {
+    /// Whether a ring has just transferred these bytes without moving the position.
+    pub is_after_ring: bool,
     pub thread: u32,
     pub ino: u64,
     pub offset: u64,

@@ -132,10 +132,8 @@ impl Buffer {
             let next = self.runs.range(block + 1..).next().map_or(u64::MAX, |(next, _)| next * BLOCK);
             let (piece, rest) =
                 data.split_at(data.len().min((next - offset).try_into().unwrap_or(usize::MAX)));
-            // A stream's next stride is likely to be like its last, and to grow into it would copy it.
-            let last = self.runs.range(..start).next_back().map(|(_, run)| run).filter(|run| run.is_sent());
             let likely =
-                last.filter(|_| block > start || piece.len() as u64 > BLOCK).map_or(0, |run| run.len());
+                if block > start || piece.len() as u64 > BLOCK { likely_bytes(&self.runs, start) } else { 0 };
             let run = self.runs.entry(start).or_insert(Run::Open(Vec::new())).open();
             run.reserve_exact(likely.saturating_sub(run.len()));
             let (at, before) = ((offset - start * BLOCK) as usize, run.len());
@@ -240,6 +238,14 @@ impl Buffer {
     }
 }
 
+/// The room for a run at `start`. A stream's next stride is likely to be like its last, and to grow into it would copy it.
+fn likely_bytes(runs: &BTreeMap<u64, Run>, start: u64) -> usize {
+    match runs.range(..start).next_back() {
+        Some((at, last)) if last.is_sent() && at + last.len() as u64 / BLOCK == start => last.len(),
+        _ => 0,
+    }
+}
+
 /// Copies what `source`, which lies at `source_offset` in a file, has of `target` at `target_offset`.
 pub(crate) fn overlay(target: &mut [u8], target_offset: u64, source: &[u8], source_offset: u64) {
     let start = target_offset.max(source_offset);
@@ -247,5 +253,16 @@ pub(crate) fn overlay(target: &mut [u8], target_offset: u64, source: &[u8], sour
     if start < end {
         let within = |offset: u64| (start - offset) as usize..(end - offset) as usize;
         target[within(target_offset)].copy_from_slice(&source[within(source_offset)]);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_run_that_goes_on_from_a_sent_one_gets_as_much_room() {
+        let runs = BTreeMap::from([(0, Run::Landed(1 << 20))]);
+        assert_eq!([256, 258, 1000].map(|start| likely_bytes(&runs, start)), [1 << 20, 0, 0]);
     }
 }

@@ -86,6 +86,8 @@ pub struct Pages {
     is_drop_unproven: Cell<bool>,
     /// The bytes that have not been filled since the lock went after such a drop. See [`Pages::is_overdue`].
     given_up: RefCell<Vec<Range<u64>>>,
+    /// The drops under way of pages that show what the file has lost.
+    lost_drops: Cell<u32>,
     change: Notify,
     arrival: Notify,
 }
@@ -330,6 +332,11 @@ impl Pages {
         self.until(|| !self.locked.borrow().iter().any(|locked| earlier.contains(locked))).await;
     }
 
+    /// Waits until no page shows what the file has lost.
+    pub async fn lost_ones_dropped(&self) {
+        self.until(|| self.lost_drops.get() == 0).await;
+    }
+
     async fn until(&self, condition: impl Fn() -> bool) {
         while !condition() {
             self.change.notified().await;
@@ -445,6 +452,16 @@ impl Cache {
     pub async fn drop_pages_in_turn(&self, file: &File) {
         let _turn = if file.is_mapped() { Some(self.turns_to_drop.acquire().await) } else { None };
         self.drop_pages(file, WHOLE_FILE, |_| true).await;
+    }
+
+    /// Starts to drop pages that may show `bytes` which the file has lost.
+    pub fn drop_lost_pages(self: Rc<Self>, file: Rc<File>, bytes: Range<u64>) {
+        file.pages().lost_drops.update(|count| count + 1);
+        allmend_env::spawn(async move {
+            self.drop_pages(&file, bytes, |_| true).await;
+            file.pages().lost_drops.update(|count| count - 1);
+            file.pages().change.notify_waiters();
+        });
     }
 
     /// Before a file's lock goes: waits for its truncators and pinners, writes back and drops its pages, and sees to it that the

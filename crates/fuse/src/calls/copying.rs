@@ -36,9 +36,8 @@ impl Adapter {
         let (source, target) = (self.handle(copy.from_handle)?, self.handle(copy.to_handle)?);
         let (file, thread) = (&inode.file, request.header.thread);
         let may_have_stores = source.file().is_mapped() && source.file().has_pages();
-        let is_synchronous = target.flags as libc::c_int & libc::O_DSYNC != 0
-            || self.misses_syncs()
-            || self.is_redirected(&target, thread);
+        let is_synchronous =
+            target.flags as libc::c_int & libc::O_DSYNC != 0 || self.is_redirected(&target, thread);
         // A copy within one file could not be repeated, and nothing follows this request to sync it.
         if file.is_mapped()
             || may_have_stores
@@ -52,6 +51,9 @@ impl Adapter {
         inode.attributes.rights.outlast_storing().await;
         let (sender, mut copied) = (self.sender(request), 0);
         let outcome = self.copy_steps(inode, [&source, &target], &copy, (&sender, thread), &mut copied).await;
+        if self.misses_syncs() {
+            self.fs.sync_own(&target.handle).await.map_err(errno)?;
+        }
         if self.interrupts.is_unwanted(request) {
             return Err(Errno::INTR);
         } else if copied == 0 {

@@ -47,6 +47,19 @@ impl Adapter {
         if is_any_lost { Err(Errno::IO) } else { Ok(()) }
     }
 
+    /// For a node that has dropped its pages for a successor, which gets no witnesses. A copy still under way counts as lost.
+    pub(super) async fn record_last_lost_copies(&self) -> Result<(), Errno> {
+        if !self.witnessed_files().is_empty() {
+            let pinned = self.cache.kernel.files_being_copied_into().await;
+            for open in self.witnessed_files() {
+                if pinned.as_ref().is_none_or(|all| all.contains(&open.file().id.block().0)) {
+                    self.record_lost_copy(&open).await?;
+                }
+            }
+        }
+        self.expect_no_lost_copies().await
+    }
+
     /// Starts to look at every file, so that an `fsync` on another node fails too.
     pub(super) fn look_for_lost_copies(&self) {
         for open in self.witnessed_files() {

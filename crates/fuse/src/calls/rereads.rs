@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
-use super::positions::Run;
+use super::positions::{By, Run};
 use super::{Adapter, Answer};
 use crate::protocol::abi::{PollIn, TransferIn};
 use crate::protocol::reply::Reply;
@@ -44,7 +44,7 @@ pub struct Rereads {
     is_used_by_ring: Cell<bool>,
     threads: RefCell<FxHashMap<u32, Reader>>,
     /// These three serve `calls/positions.rs`.
-    read: Run,
+    pub read: Run,
     pub written: Run,
     pub has_warned: Cell<bool>,
 }
@@ -159,9 +159,12 @@ impl Adapter {
         let rereads = &open.rereads;
         let is_another = self.is_in_another_try(rereads, thread).await;
         let continued = rereads.with(thread, |reader| reader.begin_request(asked.offset, is_another));
-        if continued.is_none() && rereads.read.contains(asked.offset) {
-            self.refuse_if_by_position(open, thread, (asked.offset, asked.size), false).await?;
-        }
+        let by = match continued {
+            None => {
+                self.refuse_if_by_position(open, (thread, true), (asked.offset, asked.size), false).await?
+            }
+            Some(_) => By::Ring,
+        };
         let offset = continued.as_ref().map_or(asked.offset, |it| *it.offsets.end());
         let answer = if offset == asked.offset {
             read(offset, asked.size).await
@@ -179,7 +182,7 @@ impl Adapter {
             Err(_) => 0,
         };
         if length > 0 {
-            rereads.read.note(offset, length as u64);
+            rereads.read.note(offset, length as u64, by);
         }
         rereads.with(thread, |reader| reader.end_request(continued, offset, length as u64));
         answer

@@ -1,8 +1,8 @@
 //! Confirming what `io_uring` changes through a direct descriptor, that is, a file that is registered with a ring.
 //!
 //! A ring closes such a descriptor by `fput` alone (`io_close_fixed`). That sends no `FLUSH`, so the close cannot wait
-//! for a commit. Each change by a ring is therefore durable before it returns, unless it is a write that is seen to
-//! come through an ordinary descriptor.
+//! for a commit. Each change by a ring is therefore durable before it returns. Its entry would say which
+//! kind of descriptor it uses, but may have been reused.
 //!
 //! A ring leaves every change to one of its workers, except a write with `O_DIRECT` (`io_write`).
 
@@ -25,8 +25,8 @@ impl Adapter {
     /// Whether `write` must be confirmed at once. One write says nothing of the next: a program may register the file
     /// at any time, and use both descriptors.
     pub(super) async fn is_closed_unheard(&self, open: &OpenFile, write: &Write, has_o_direct: bool) -> bool {
-        (has_o_direct || self.is_by_ring_worker(open, write.thread))
-            && self.cache.kernel.uses_direct_descriptor(write.clone()).await
+        self.is_by_ring_worker(open, write.thread)
+            || has_o_direct && self.cache.kernel.may_be_in_a_ring(write.thread).await
     }
 
     /// Whether `thread`, which is changing the file through `open`, is a ring's worker.

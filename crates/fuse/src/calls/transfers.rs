@@ -10,6 +10,7 @@ use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::leaving::Stage;
+use super::positions::By;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;
@@ -205,14 +206,15 @@ impl Adapter {
         if self.cache.features.rereads_from_start && has(libc::O_DIRECT) {
             Box::pin(self.refuse_rewrite(&open.rereads, thread)).await?;
         }
-        if self.cache.features.keeps_position
-            && open.rereads.written.contains(offset)
-            && !has(libc::O_APPEND)
+        let may_be_by_ring = self.cache.features.keeps_position
             && (has(libc::O_DIRECT)
-                || self.cache.features.rereads_from_start && self.is_by_ring_worker(&open, thread))
-        {
-            Box::pin(self.refuse_if_by_position(&open, thread, (offset, size), true)).await?;
-        }
+                || self.cache.features.rereads_from_start && self.is_by_ring_worker(&open, thread));
+        let by = match has(libc::O_APPEND) {
+            true => By::PlainCall,
+            false => {
+                self.refuse_if_by_position(&open, (thread, may_be_by_ring), (offset, size), true).await?
+            }
+        };
         let write = Write {
             thread,
             ino: file.id.block().0,
@@ -228,7 +230,7 @@ impl Adapter {
             Box::pin(self.cache.clear_strays(file, first_page, thread)).await;
         }
         let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;
-        open.rereads.written.note(offset, size.into());
+        open.rereads.written.note(offset, size.into(), by);
         failpoint("fuse.write.before_reply").await;
         if has(libc::O_DSYNC)
             || self.misses_syncs()
@@ -271,8 +273,7 @@ impl Adapter {
             // caller's `FLUSH`, which ends its `fcntl` locks.
             self.fs.record_lost_stores(&open.handle, &error).await.map_err(errno)?;
             // The page is clean once we have answered, and must not go on showing what the file does not have.
-            let (cache, file, end) = (self.cache.clone(), inode.file.clone(), offset + data.len() as u64);
-            allmend_env::spawn(async move { cache.drop_pages(&file, offset..end, |_| true).await });
+            self.cache.clone().drop_lost_pages(inode.file.clone(), offset..offset + data.len() as u64);
         }
         self.cache.expire_attributes(&inode.file).await;
         Ok(())

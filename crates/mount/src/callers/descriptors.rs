@@ -47,10 +47,20 @@ pub fn write_lease_in(line: &str, (major, minor): (u32, u32)) -> Option<(u32, u6
 
 /// This makes no call on the file. A descriptor that only holds a path does not count, since its close ends no lock.
 fn is_open_on(thread: u32, fd: &str, ino: u64) -> bool {
-    let info = read(thread, &format!("fdinfo/{fd}")).unwrap_or_default();
-    let info = String::from_utf8_lossy(&info);
-    let number = |name, radix| {
-        u64::from_str_radix(info.lines().find_map(|line| line.strip_prefix(name))?.trim(), radix).ok()
-    };
+    let number = numbers_of(thread, fd);
     number("ino:", 10) == Some(ino) && number("flags:", 8).is_some_and(|it| it & libc::O_PATH as u64 == 0)
+}
+
+/// The flags of an open file, as `F_GETFL` gives them.
+pub fn flags_of(thread: u32, fd: i32) -> Option<u64> {
+    numbers_of(thread, &fd.to_string())("flags:", 8)
+}
+
+/// Gives the fields of a descriptor's `fdinfo`, by name and radix.
+fn numbers_of(thread: u32, fd: &str) -> impl Fn(&str, u32) -> Option<u64> + use<> {
+    let info =
+        String::from_utf8_lossy(&read(thread, &format!("fdinfo/{fd}")).unwrap_or_default()).into_owned();
+    move |name, radix| {
+        u64::from_str_radix(info.lines().find_map(|line| line.strip_prefix(name))?.trim(), radix).ok()
+    }
 }

@@ -1,6 +1,7 @@
 //! What `/proc` shows of the programs that call: their credentials, their state and their system calls.
 
 pub mod checks;
+pub mod copiers;
 pub mod descriptors;
 pub mod dialects;
 pub mod futexes;

@@ -29,7 +29,7 @@ const GATHER_MAX: Duration = Duration::from_secs(5);
 /// From Linux 6.13.
 const SYS_GETXATTRAT: libc::c_long = 464;
 
-const READS: [libc::c_long; 5] =
+pub(super) const READS: [libc::c_long; 5] =
     [libc::SYS_read, libc::SYS_pread64, libc::SYS_readv, libc::SYS_preadv, libc::SYS_preadv2];
 
 /// `UIO_MAXIOV`.
@@ -390,7 +390,7 @@ fn any_shared_mapping(line: &str) -> Option<(Connection, Mapping)> {
 }
 
 /// Where the `wanted` bytes of a buffer that is made of `segments` lie in `mappings`.
-fn parts(segments: &[Range<u64>], mappings: &[Mapping], wanted: Range<u64>) -> Vec<MappedPart> {
+pub(super) fn parts(segments: &[Range<u64>], mappings: &[Mapping], wanted: Range<u64>) -> Vec<MappedPart> {
     let (mut parts, mut before) = (Vec::new(), 0u64);
     for segment in segments {
         let address_of =

@@ -152,28 +152,10 @@ fn room_for(write: &Write) -> u64 {
     limits.lines().find_map(limit).unwrap_or(u64::MAX).saturating_sub(write.offset)
 }
 
-/// See [`Kernel::uses_direct_descriptor`](allmend_fuse::Kernel::uses_direct_descriptor). A ring's entries may be hidden or
-/// reused. So it is taken to, unless none of them writes to a registered file, and one is this very write.
-pub fn uses_direct_descriptor(write: &Write) -> bool {
-    let (thread, memory) = (write.thread, Memory::of(write.thread));
+/// See [`Kernel::may_be_in_a_ring`](allmend_fuse::Kernel::may_be_in_a_ring). So may any caller that cannot be traced.
+pub fn may_be_in_a_ring(thread: u32) -> bool {
     let call = registers_of_waiter(thread);
-    if !is_in_a_ring(thread, call) {
-        // A caller that may not be traced may be in a ring all the same.
-        return call.is_none() && read(thread, "syscall").is_none();
-    }
-    let Some(seen) = submissions(thread, call, &memory).filter(|seen| !seen.has_hidden) else { return true };
-    let is_write = |entry: &&Submission| entry.operation == Operation::Write;
-    let mut descriptors = Descriptors::of(thread);
-    let is_this_write = |entry: &Submission| {
-        let before = entry
-            .offset
-            .filter(|_| !write.is_appender)
-            .map_or(Some(0), |start| write.offset.checked_sub(start));
-        before.is_some_and(|before| has_request(&entry.segments(&memory), before, write))
-            && entry.fd.and_then(|fd| descriptors.field(fd, "ino:")) == Some(write.ino)
-    };
-    seen.all.iter().chain(&seen.ended).filter(is_write).any(|entry| entry.fd.is_none())
-        || !seen.all.iter().filter(is_write).any(is_this_write)
+    is_in_a_ring(thread, call) || call.is_none() && read(thread, "syscall").is_none()
 }
 
 fn is_in_a_ring(thread: u32, call: Option<Call>) -> bool {
@@ -184,8 +166,15 @@ fn is_in_a_ring(thread: u32, call: Option<Call>) -> bool {
 /// See [`Kernel::goes_by_position`](allmend_fuse::Kernel::goes_by_position). An entry without an offset must fit the request,
 /// and none that has an offset may.
 pub fn goes_by_position(transfer: Transfer) -> bool {
-    let Transfer { thread, ino, offset, length, is_write, cut_at_pages } = transfer;
+    let Transfer { thread, ino, offset, length, is_write, is_after_ring, cut_at_pages } = transfer;
     let (call, memory) = (registers_of_waiter(thread), Memory::of(thread));
+    if let Some(
+        (libc::SYS_read | libc::SYS_readv | libc::SYS_write | libc::SYS_writev, _)
+        | (libc::SYS_preadv2 | libc::SYS_pwritev2, [_, _, _, u64::MAX, ..]),
+    ) = call
+    {
+        return is_after_ring;
+    }
     let seen = is_in_a_ring(thread, call).then(|| submissions(thread, call, &memory)).flatten();
     let Some(seen) = seen.filter(|seen| !seen.has_hidden) else { return false };
     let operation = if is_write { Operation::Write } else { Operation::Read };
@@ -202,15 +191,6 @@ pub fn goes_by_position(transfer: Transfer) -> bool {
     let entries = Vec::from_iter(seen.all.iter().filter(fits));
     !entries.is_empty()
         && entries.iter().all(|it| it.offset.is_none() && it.flags & libc::RWF_APPEND as u32 == 0)
-}
-
-/// Whether a call with this buffer sends a request as long as `write`, after so many bytes.
-fn has_request(segments: &[Range<u64>], bytes_before: u64, write: &Write) -> bool {
-    let mut sent = 0;
-    request_lengths(segments, write.cut_at_pages).into_iter().any(|length| {
-        sent += length as u64;
-        length == write.data.len() && sent - length as u64 == bytes_before
-    })
 }
 
 /// See [`Kernel::asks_to_truncate`](allmend_fuse::Kernel::asks_to_truncate).

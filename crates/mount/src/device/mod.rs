@@ -253,8 +253,8 @@ impl Kernel for Device {
         procfs::is_ring_worker(thread)
     }
 
-    fn uses_direct_descriptor(&self, write: Write) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || writers::uses_direct_descriptor(&write));
+    fn may_be_in_a_ring(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let look = spawn_blocking(move || writers::may_be_in_a_ring(thread));
         // The look may wait for a `munmap` or an `execve` that waits for this request.
         allmend_env::timeout(LOOK_MAX, look).map(|it| !matches!(it, Ok(Ok(false)))).boxed_local()
     }
@@ -434,6 +434,13 @@ impl Kernel for Device {
 
     fn wake_futexes(&self, inode: NodeId, offsets: Vec<u64>) -> LocalBoxFuture<'static, bool> {
         self.own_calls.wake_futexes(inode, offsets).boxed_local()
+    }
+
+    fn files_being_copied_into(&self) -> LocalBoxFuture<'static, Option<Vec<u64>>> {
+        let connection = self.connection;
+        spawn_blocking(move || crate::callers::copiers::files_being_copied_into(connection))
+            .map(Result::ok)
+            .boxed_local()
     }
 
     fn background_max(&self) -> u64 {

@@ -99,8 +99,8 @@ impl Adapter {
     async fn save_everything(&self, succession: &Succession) -> allmend_fs::Result<()> {
         self.fall_quiet(succession).await;
         let this = self.this.upgrade().expect("it is in use");
-        // The successor gets no witnesses. A loss is recorded in its file, and reported from there.
-        _ = spawn(async move { this.expect_no_lost_copies().await }).await;
+        // A loss is recorded in its file, and reported from there.
+        _ = spawn(async move { this.record_last_lost_copies().await }).await;
         let fs = self.fs.clone();
         spawn(async move { fs.sync().await }).await?;
         for number in self.open_by_number(succession).into_keys() {

@@ -1,0 +1,23 @@
+# A copy into a mapping was lost across an upgrade
+
+## How it showed
+
+A review saw that a read which had pinned its pages before an upgrade, and filled them after it, was lost while `msync` succeeded.
+
+## Cause
+
+The old node drops every page, and its [witnesses](../decisions/witnesses-of-dropped-pages.md) end with it.
+
+## Fix
+
+If it has any, it looks at every sleeping thread after that drop (`callers/copiers.rs`). A direct read or a `process_vm_writev` into a mapping is recorded as a loss, even one that has yet to pin a page.
+
+It still misses asynchronous reads, and threads that are running or that it may not trace. To hand the pipes to the successor would cover those, and was not built.
+
+## Test
+
+`rejoining::transfers::a_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly`.
+
+## Cost
+
+Such an upgrade reads a file of `/proc` for each of the machine's threads.

@@ -1,0 +1,43 @@
+//! Reads and writes that are under way while a mount changes hands.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+
+use super::rig::Rig;
+
+#[test]
+fn an_upgrade_doubles_no_piece_of_an_append_of_many_segments() {
+    let rig = Rig::new(&[]);
+    let job = rig.job(
+        "fd = os.open('log', os.O_WRONLY | os.O_CREAT | os.O_APPEND); say('at half'); n = 0
+while not os.path.exists(f'{GO}.half'):
+    n += 1; assert os.writev(fd, [b'%6d' % n] * 1000) == 6000
+os.close(fd); say(get('log') == ''.join('%6d' % (it + 1) * 1000 for it in range(n)))",
+    );
+    (0..5).for_each(|_| rig.upgrade());
+    job.expect(&["True"]);
+    rig.finish();
+}
+
+#[test]
+fn a_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly() {
+    let rig = Rig::new(&[]);
+    fs::write(rig.path(2, "source"), "pixels").unwrap();
+    fs::write(rig.path(0, "target"), [0; 6]).unwrap();
+    let target = fs::File::options().read(true).write(true).open(rig.path(0, "target")).unwrap();
+    let (source, mapping) =
+        (fs::File::open(rig.path(2, "source")).unwrap(), crate::common::Mapping::new(&target, 6, true));
+    // SAFETY: it is the mapping, which nothing else uses meanwhile.
+    #[allow(unsafe_code)]
+    let buffer = unsafe { std::slice::from_raw_parts_mut(mapping.address() as usize as *mut u8, 6) };
+    rig.node(2).set_failpoints("fuse.read.direct hold");
+    std::thread::scope(|scope| {
+        scope.spawn(|| source.read_exact_at(buffer, 0).unwrap());
+        rig.node(2).wait_for_failpoint("fuse.read.direct");
+        rig.upgrade();
+        rig.node(2).clear_failpoints();
+    });
+    assert_eq!(mapping.try_sync().is_ok(), rig.get("target") == "pixels", "the sync has not told the truth");
+    drop((source, mapping, target));
+    rig.finish();
+}
