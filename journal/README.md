@@ -151,12 +151,11 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [changed tests, with caches](checks/changed-tests-with-caches.md): a second reading of the changed tests, attempts on the responders, copies and absences, and why small writes look slower.
 - [whole-runs-with-caches](checks/whole-runs-with-caches.md): what failed in each run of all tests, and why.
 - [a new user](checks/a-new-user-at-da52e03c.md): the first steps, the example, the package, old volumes and the reproducers of earlier bugs on 0.2.0, and why many links of one file became slow.
+- [What the fixes since `c7713e51` cost](checks/cost-of-the-fixes.md), and [what testers found in them](checks/testers-after-c7713e51.md)
 - [Loosened tests, made strict again](checks/tests-made-strict-again.md)
 - [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
 - [outside-judges](checks/outside-judges.md): what other people's tests found, and which alarms were not ours.
 - [baseline](checks/baseline.md): the commit that gains are measured against, and why it is not untuned.
-
-[unmerged-fixes](checks/unmerged-fixes.md) lists fixes that are only in the history.
 
 ## Bugs
 
