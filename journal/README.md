@@ -262,6 +262,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Every successor panicked over a descriptor that it was to discard](bugs/every-successor-panicked.md)
 - [A leaving node never finished unregistering](bugs/a-leaving-node-did-not-unregister.md)
 - [For a minute after a fence, deleting made no room under a quota](bugs/a-quota-stayed-full-after-a-fence.md)
+- [A restore to a new path left a living directory's files in silence](bugs/a-restore-to-a-new-path-was-silent.md)
+- [A counter that could not be read stayed zero](bugs/an-unread-counter-stayed-zero.md)
+- [A quota stayed full for a minute after an upgrade](bugs/a-quota-stayed-full-after-an-upgrade.md)
 - [A full quota freed a file that a program held](bugs/a-full-quota-freed-a-held-file.md)
 - [A mapping passed its quota without bound](bugs/a-mapping-passed-its-quota.md)
 - [A damaged quota file deleted for good](bugs/a-damaged-quota-file-deleted-for-good.md)

@@ -10,6 +10,8 @@ To charge each hole as it is filled would be exact. It was not built: a fill doe
 
 **Cost.** Under a limit of space, a fault on a hole looks at the file's map, and waits for a write-back once for each allowance. That was not measured. A program that maps a file for writing can get `SIGBUS` from a load of a hole while stores have overdrawn its tree.
 
-**What is left.** Holes that a program has loaded, and that are still in its node's memory, can be stored to.
+The first fix let a program load all its holes and store to them afterwards. So a file's pages are now dropped when the holes that are out exceed the room that is left.
 
-**Test.** `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`
+Its test also failed now and then, with 16 MiB stored under a limit of 10. The first guess was that the wait for the stores ran out, but a longer one changed nothing. `mincore` showed the read-ahead up to 6 MiB in front of the stores. Now a read-ahead gets only holes that the allowance covers, so near the limit they come page by page.
+
+**Test.** `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`, and `a_mapping_that_loads_all_its_holes_first_is_stopped_too`

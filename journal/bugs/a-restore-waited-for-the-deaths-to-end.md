@@ -45,3 +45,6 @@ A log showed that the command never reached the search. It stood in the kernel's
 
 The run now restores on node 1, where a search took 0.01 to 6 s. A second reader holds that **less strict**: the limit is the same, but the node is less busy.
 And part of the wait is the product's. Whatever it restores, the command begins with a `setxattr` on the mount's root, for which the kernel locks that directory.
+
+The command now sets its job on the deepest directory of the path, and reads it from the root, where the paths begin. The `setxattr` stays, since only by that does the kernel refuse a read-only mount. So a restore waits only for calls
+in the directory that it adds to. Test: `a_restore_does_not_wait_for_a_call_in_the_mounts_root`.

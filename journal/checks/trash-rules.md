@@ -26,3 +26,9 @@ The change keeps hints in bytes of the inode that `c7713e51` has not used for th
 
 On real mounts, one node of each release then removed and restored a tree in all 16 combinations of remover, restorer and command, and each tree came back the same. A node of `c7713e51` kept a record for its time that had been filed after the volume lay unmounted.
 Both releases' `fsck --data` found the volume clean. The command of `c7713e51` cannot name the new reasons for leaving a file, and fails with "the work was interrupted" in their place.
+
+## The model
+
+`users_gain_nothing_and_lose_nothing_in_random_work` plays three users on three nodes, with deaths and skewed clocks. `ALLMEND_TRASH_SEEDS` raises its 20 seeds.
+Fixes were taken out one at a time. Within 20 seeds it found the age by the remover's clock, the opening by the opener's clock, and the older directories of one name.
+The later bytes of a withdrawn link took it 108 seeds. The other fixes were not tried in this way.

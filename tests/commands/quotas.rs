@@ -228,3 +228,23 @@ for turn in range(20):
     farm.shell(&format!("python3 -c \"{job}\""));
     farm.finish();
 }
+
+#[test]
+fn a_mapping_that_loads_all_its_holes_first_is_stopped_too() {
+    let farm = Farm::new(1);
+    let job = "
+import mmap, os, signal
+fd = os.open('0/show/grid', os.O_RDWR | os.O_CREAT)
+os.ftruncate(fd, 256 << 20)
+if not os.fork():
+    grid, pages = mmap.mmap(fd, 0), range(0, 256 << 20, 4096)
+    assert not any(grid[at] for at in pages)
+    for at in reversed(pages): grid[at] = 1
+    os._exit(0)
+assert os.wait()[1] & 127 == signal.SIGBUS
+";
+    farm.shell("mkdir 0/show");
+    quota(&farm, "set", &farm.path(0, "show"), &["--bytes", "10M"]).expect_success();
+    farm.shell(&format!("ulimit -c 0; python3 -c \"{job}\""));
+    farm.finish();
+}

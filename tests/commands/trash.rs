@@ -176,3 +176,23 @@ fn bad_input_says_what_to_do_and_changes_nothing() {
     assert_eq!(serde_json::from_str::<Value>(&shown).unwrap(), due);
     farm.finish();
 }
+
+#[test]
+fn a_restore_does_not_wait_for_a_call_in_the_mounts_root() {
+    let farm = Farm::new(1);
+    sh(&farm, "mkdir -p 0/show/shot; trash enable 0/show --min-age 0; rmdir 0/show/shot").expect_success();
+    farm.node(0).set_failpoints("fuse.make.begin hold");
+    std::thread::scope(|scope| {
+        scope.spawn(|| fs::create_dir(farm.path(0, "other")).unwrap());
+        farm.node(0).wait_for_failpoint("fuse.make.begin");
+        let restore =
+            scope.spawn(|| sh(&farm, "trash list 0/show; trash restore 0/show/shot").expect_success());
+        let waited = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
+            crate::common::wait_until("the restore", || restore.is_finished())
+        }));
+        farm.node(0).set_failpoints("");
+        waited.unwrap();
+    });
+    assert!(farm.path(0, "show/shot").is_dir());
+    farm.finish();
+}

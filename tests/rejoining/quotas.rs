@@ -37,3 +37,16 @@ fn deleting_makes_room_at_once_though_a_node_has_just_been_fenced() {
     rig.shell("rm 1/show/old; head -c 8M /dev/zero > 2/show/new");
     rig.finish();
 }
+
+#[test]
+fn deleting_makes_room_though_the_remover_has_just_been_upgraded() {
+    let rig = rig_with_quota();
+    rig.shell("head -c 8M /dev/zero > 2/show/old");
+    let held = std::fs::File::open(rig.path(2, "show/old")).unwrap();
+    rig.shell("rm 0/show/old");
+    rig.renew(Fault::Upgrade);
+    drop(held);
+    // A deleted file counts for up to four seconds after its close.
+    rig.shell("for try in $(seq 30); do head -c 8M /dev/zero > 2/show/new && exit; sleep 0.5; done; false");
+    rig.finish();
+}

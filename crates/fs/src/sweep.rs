@@ -95,6 +95,10 @@ impl Fs {
             return Ok(Outcome::InUse);
         } else if !fields.has(Flag::Deleting) && self.is_spared(file, locked.guard()).await? {
             env::reached("an orphan was spared for a successor");
+            // One that has come with a ledger is not known to its quota yet.
+            if self.orphans.spared.would_yield(file) {
+                self.quotas.expect_freeing(file, &fields);
+            }
             return Ok(Outcome::InDoubt);
         } else if !fields.has(Flag::Deleting) && self.orphans.reprieves.cover(file) {
             return Ok(Outcome::Reprieved);

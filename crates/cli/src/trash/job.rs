@@ -7,7 +7,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Component, Path, PathBuf};
 
 use allmend_fs::{TrashAction, TrashEvent, TrashQuery};
-use allmend_fuse::TRASH_ATTRIBUTE;
+use allmend_fuse::{TRASH_ATTRIBUTE, TRASH_FROM_ABOVE};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use rustix::fs::{XattrFlags, getxattr, setxattr};
 use rustix::io::Errno;
@@ -57,9 +57,14 @@ impl Place {
     ) -> Result<()> {
         let query =
             TrashQuery { path: self.names.clone(), since: period.since, before: period.before, action };
+        let way = query.destination().iter().scan(self.mount.clone(), |path, name| {
+            path.push(OsStr::from_bytes(name));
+            path.symlink_metadata().is_ok_and(|it| it.is_dir()).then(|| path.clone())
+        });
+        let deepest = way.last().unwrap_or(self.mount.clone());
         let (query, mut runs) = (serde_json::to_vec(&query)?, 1);
         loop {
-            match self.run_once(&query, |event| hear(Some(event))) {
+            match self.run_once(&deepest, &query, |event| hear(Some(event))) {
                 Ok(TrashEvent::End) => return Ok(()),
                 Ok(_) => bail!("it has no trash; root can give it one with `allmend trash enable DIR`"),
                 Err(Errno::NODATA) if runs < RUNS_MAX => hear(None),
@@ -69,10 +74,16 @@ impl Place {
         }
     }
 
-    /// Returns the event that has ended the job.
-    fn run_once(&self, query: &[u8], mut hear: impl FnMut(TrashEvent)) -> rustix::io::Result<TrashEvent> {
+    /// Returns the event that has ended the job. It is set on the `deepest` directory on its way, since the root may be busy.
+    fn run_once(
+        &self,
+        deepest: &Path,
+        query: &[u8],
+        mut hear: impl FnMut(TrashEvent),
+    ) -> rustix::io::Result<TrashEvent> {
         let job = format!("{TRASH_ATTRIBUTE}.{}", allmend_env::random());
-        setxattr(&self.mount, &job, query, XattrFlags::empty())?;
+        setxattr(deepest, &job, &[TRASH_FROM_ABOVE, query].concat(), XattrFlags::empty())
+            .or_else(|_| setxattr(&self.mount, &job, query, XattrFlags::empty()))?;
         let (mut stream, mut piece) = (Vec::new(), vec![0; 64 << 10]);
         loop {
             let length = getxattr(&self.mount, &job, &mut piece[..])?;

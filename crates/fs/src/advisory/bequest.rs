@@ -83,7 +83,7 @@ impl Fs {
         failpoint("fs.inherit.before_ending_trusts").await;
         let were_kept = self.end_trusts(bequest).await?
             || bequest.admissions.is_some_and(|before| before + 1 == self.cluster.admissions());
-        self.reopened();
+        self.orphans.spared.end_upgrade(self.cluster.me());
 
         let claims = locked.iter().flat_map(|it| it.claims.iter().map(|(number, _)| (*number, it.file)));
         let is_lost = |(number, file): &(u64, _)| {

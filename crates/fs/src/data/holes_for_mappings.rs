@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use allmend_format::FileId;
 use allmend_format::inode::Flag;
 use allmend_format::quota::QuotaId;
 
@@ -20,7 +21,12 @@ impl Fs {
             return Ok(());
         }
         let (holes, _) = self.cost_of(locked, &Tree::of(self, locked), blocks_of(bytes)).await?;
-        self.quotas.hand_out_holes(&quotas, holes)
+        self.quotas.hand_out_holes(&quotas, locked.id, holes)
+    }
+
+    /// The files of which a cache has more holes than `quota` has room for. It is to drop their pages.
+    pub fn holes_to_take_back(&self, quota: QuotaId) -> Vec<FileId> {
+        self.quotas.holes_to_take_back(quota, |file| self.is_open_or_in_trust(file))
     }
 
     /// For a caller to whom [`Fs::read_for_cache`] has said `NoAllowance` in `quota`, and who has written back its dirty pages

@@ -235,7 +235,7 @@ impl Fs {
             data.is_empty() && locked.fields().has(Flag::Inline) && end <= INLINE_BYTES_MAX as u64;
         let label = locked.fields().quota.get().filter(|_| !only_grows_inline);
         let charge = match is_stored {
-            true => self.quotas.charge_stores(label, new_blocks),
+            true => self.quotas.charge_stores(label, locked.id, new_blocks),
             false => self.quotas.charge(label, Amount::of_blocks(new_blocks))?,
         };
         let mut cover = Cover::Needless;

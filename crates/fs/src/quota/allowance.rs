@@ -67,7 +67,7 @@ pub(super) struct Account {
     /// The raise that is being polled for.
     raise: Option<Raise>,
     /// What the last poll found to be left under the limit.
-    room: Amount,
+    pub(super) room: Amount,
     /// When the last poll that ended in a refusal began, and when it ended.
     refusal: Option<(Instant, Instant)>,
     pub(super) stores: Stores,

@@ -32,6 +32,9 @@ pub(super) const FRESH: Duration = Duration::from_millis(50);
 /// A read without a lock may overlap a write, and is then repeated.
 const READS_MAX: usize = 3;
 
+/// How soon a page is tried again after that.
+const GAP_LASTS: Duration = Duration::from_secs(1);
+
 /// One node's part in a quota, or the sum of several.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct QuotaShare {
@@ -94,6 +97,8 @@ pub(super) struct Others {
 struct Stored {
     /// The view and the version of the table in which it was read. A slot without a member changes only with the view.
     read_in: (u64, u64),
+    /// When to read it again, since some page could not be read.
+    retry_at: Option<Instant>,
     slots: FxHashMap<Slot, FxHashMap<QuotaId, Amount>>,
 }
 
@@ -132,7 +137,9 @@ impl Others {
         slots: impl Iterator<Item = Slot>,
     ) -> Result<Vec<QuotaShare>, Vec<Slot>> {
         let (mut stored, mut told) = (self.stored.borrow_mut(), self.told.borrow_mut());
-        if stored.read_in != (view.number, table.version) {
+        if stored.read_in != (view.number, table.version)
+            || stored.retry_at.is_some_and(|at| at <= env::now())
+        {
             *stored = Stored { read_in: (view.number, table.version), ..Stored::default() };
             told.retain(|(node, _), _| view.standing(*node).is_some());
         }
@@ -277,7 +284,7 @@ impl Quotas {
         Some(shares)
     }
 
-    /// What the disk says that `slots` use. A page that cannot be read counts for nothing.
+    /// What the disk says that `slots` use. A page that cannot be read counts for nothing, until it can.
     async fn read_stored(
         &self,
         table: &QuotaTable,
@@ -285,6 +292,7 @@ impl Quotas {
     ) -> FxHashMap<Slot, FxHashMap<QuotaId, Amount>> {
         let mut stored: FxHashMap<_, FxHashMap<_, Amount>> =
             slots.iter().map(|slot| (*slot, Default::default())).collect();
+        let mut has_gap = false;
         for (number, addrs) in table.pages.iter().enumerate() {
             let (addr, mut unread) = (|slot: &Slot| addrs[usize::from(slot.0)], slots.to_vec());
             for _ in 0..READS_MAX {
@@ -306,12 +314,16 @@ impl Quotas {
                     false
                 });
             }
+            has_gap |= !unread.is_empty();
             if let (Some(slot), None) = (unread.first(), self.volume.cluster.why_stopped()) {
                 tracing::error!(
                     "block {} cannot be read, so quotas are miscounted until `allmend fsck --repair`",
                     addr(slot)
                 );
             }
+        }
+        if has_gap {
+            self.others.stored.borrow_mut().retry_at = Some(env::now() + GAP_LASTS);
         }
         stored
     }

@@ -25,6 +25,8 @@ pub(crate) struct Spared {
     pub rejoins: Cell<bool>,
     /// Set while the files that this mount's programs have open are passing from one process to the next.
     pub is_in_transit: Cell<bool>,
+    /// Whether this node has inherited from one that left in order, and knows of no death.
+    follows_calm_upgrade: Cell<bool>,
     /// The view that `deaths` is up to date with.
     view: RefCell<Rc<View>>,
     /// The nodes that may come back, and when this one learned of each one's end.
@@ -69,19 +71,23 @@ impl Spared {
     }
 
     /// Whether `file` is being spared, and [`Self::yield_to_quota`] would end that.
-    pub(super) fn would_yield(&self, file: FileId) -> bool {
+    pub(crate) fn would_yield(&self, file: FileId) -> bool {
         self.may_yield(file) && matches!(self.closed_at.borrow().get(&file), Some(Some(_)))
     }
 
-    /// Stops sparing `file`, whose quota is running out, unless it is known to have been open.
+    /// Stops sparing `file`, whose quota is running out, unless a node that has died may have had it open.
     pub(super) fn yield_to_quota(&self, file: FileId) {
-        if self.may_yield(file) {
-            self.closed_at.borrow_mut().insert(file, None);
+        match (self.may_yield(file), self.were_open.borrow().contains(&file)) {
+            (true, false) => _ = self.closed_at.borrow_mut().insert(file, None),
+            (true, true) => _ = self.wanted.borrow_mut().insert(file),
+            (false, _) => {}
         }
     }
 
     fn may_yield(&self, file: FileId) -> bool {
-        self.is_on() && !self.is_in_transit.get() && !self.were_open.borrow().contains(&file)
+        // If a death is only presumed, the lock table decides.
+        let may_ask = self.follows_calm_upgrade.get() && !self.were_pinned.borrow().contains(&file);
+        self.is_on() && !self.is_in_transit.get() && (may_ask || !self.were_open.borrow().contains(&file))
     }
 
     /// This node, which is `me`, has not seen who else was fenced lately. So it counts a death, from now on.
@@ -93,7 +99,15 @@ impl Spared {
         }
     }
 
+    /// The same after an upgrade.
+    pub(crate) fn end_upgrade(&self, me: NodeId) {
+        let is_calm = self.deaths.borrow().is_empty();
+        self.end_transit(me);
+        self.follows_calm_upgrade.set(is_calm);
+    }
+
     pub(crate) fn note_death(&self, node: NodeId) {
+        self.follows_calm_upgrade.set(false);
         self.deaths.borrow_mut().push((node, now()));
     }
 

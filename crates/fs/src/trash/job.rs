@@ -110,6 +110,8 @@ pub struct TrashItem {
 /// A listing or a restore that is under way. It holds no lock between its steps, and can be dropped at any of them.
 pub struct TrashJob {
     start: FileId,
+    /// The directory by which the caller has shown that his mount is not read-only. It must lie above all that is restored.
+    writable: FileId,
     query: TrashQuery,
     /// `None` before the first step.
     finds: Option<Finds>,
@@ -150,6 +152,11 @@ pub(super) struct Step<'a> {
 }
 
 impl TrashQuery {
+    /// The path that a restore adds to.
+    pub fn destination(&self) -> &[Vec<u8>] {
+        if let TrashAction::RestoreTo(path) = &self.action { path } else { &self.path }
+    }
+
     pub(super) fn covers(&self, removed: Time) -> bool {
         let removed = system_time(removed);
         self.since.is_none_or(|since| since <= removed) && self.before.is_none_or(|before| removed < before)
@@ -159,10 +166,10 @@ impl TrashQuery {
 impl TrashJob {
     /// A job for `query`, whose paths begin at the directory `start`.
     pub fn new(start: FileId, query: TrashQuery) -> Result<Self> {
-        let other_path = if let TrashAction::RestoreTo(path) = &query.action { &path[..] } else { &[] };
-        query.path.iter().chain(other_path).try_for_each(|name| check_name(name))?;
+        query.path.iter().chain(query.destination()).try_for_each(|name| check_name(name))?;
         Ok(Self {
             start,
+            writable: start,
             query,
             finds: None,
             pending: Vec::new(),
@@ -171,11 +178,19 @@ impl TrashJob {
         })
     }
 
+    /// Has the paths begin at a directory above the one that was given, unless a step has been taken.
+    pub fn start_at(&mut self, start: FileId) {
+        self.start = if self.finds.is_none() { start } else { self.start };
+    }
+
     /// Does some more. After an error the job cannot go on, but a new one takes up what is left.
     pub async fn step(&mut self, fs: &Fs, caller: &dyn Caller) -> Result<Vec<TrashEvent>> {
         self.failure.clone().map_or(Ok(()), Err)?;
         let (step, mut events) =
             (Step { fs, caller, query: &self.query, revived: &self.revived }, Vec::new());
+        if self.finds.is_none() {
+            step.expect_on_the_way(self.start, self.writable).await?;
+        }
         let outcome = match &mut self.finds {
             None => {
                 step.begin(self.start, self.finds.insert(Finds::default()), &mut self.pending, &mut events)

@@ -104,6 +104,16 @@ impl Step<'_> {
         Ok(Some(name))
     }
 
+    /// Fails unless the way from `dir` to what is restored leads through `wanted`.
+    pub async fn expect_on_the_way(self, mut dir: FileId, wanted: FileId) -> Result<()> {
+        let mut names = self.query.destination().iter();
+        while dir != wanted {
+            let next = self.occupant(Destination::existing(dir), names.next().ok_or(Error::Stale)?).await?;
+            dir = next.filter(|it| it.is_directory()).ok_or(Error::Stale)?;
+        }
+        Ok(())
+    }
+
     /// The directory at the new path, if an earlier run of this very restore has put it there.
     pub async fn moved_by_earlier_run(self, mut dir: FileId) -> Result<Option<FileId>> {
         let TrashAction::RestoreTo(path) = &self.query.action else { return Ok(None) };

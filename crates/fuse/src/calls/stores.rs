@@ -31,6 +31,9 @@ const PAUSE: Duration = Duration::from_millis(300);
 /// How long a `syncfs` is given, before it is suspected of waiting for a file that is held up.
 const PATIENCE: Duration = Duration::from_millis(100);
 
+/// How long a fill waits for the stores to its file. It keeps a page locked, for which they may be waiting in turn.
+const COUNTING_MAX: Duration = Duration::from_secs(10);
+
 /// How many files are asked for their pages at a time, while the flusher is held up. Each takes threads.
 const SENDERS_MAX: usize = 8;
 
@@ -177,12 +180,25 @@ impl Adapter {
     }
 
     /// The same before a fill that gives holes of `quota` to a mapping. It fails if stores have used that up.
-    pub(super) async fn count_stores(&self, quota: QuotaId) -> Result<(), Errno> {
+    pub(super) async fn count_stores(
+        &self,
+        file: &Rc<File>,
+        quota: QuotaId,
+        thread: u32,
+    ) -> Result<(), Errno> {
         let this = self.this.upgrade().expect("it is in use");
-        // The kernel locks no page that is being filled for this. But a write-back may wait for a lock whose recall waits for
-        // the fill. Then its blocks are counted by the next settlement.
-        if !self.may_flusher_be_held_up() {
-            _ = timeout(PAUSE, spawn(async move { this.collect_stores().await })).await;
+        // Other files may be held up. This one's stores are awaited in any case, or a slow node would hand out any amount.
+        let (again, file) = (this.clone(), file.clone());
+        if self.may_flusher_be_held_up()
+            || timeout(PAUSE, spawn(async move { this.collect_stores().await })).await.is_err()
+        {
+            _ = timeout(COUNTING_MAX, spawn(async move { again.collect_stores_of(&file, thread).await }))
+                .await;
+        }
+        for file in self.fs.holes_to_take_back(quota).into_iter().filter_map(|file| self.cache.file(file)) {
+            // The drop waits for this fill.
+            let cache = self.cache.clone();
+            spawn(async move { cache.drop_pages_in_turn(&file).await });
         }
         self.fs.settle_stores(quota).await.map_err(errno)
     }

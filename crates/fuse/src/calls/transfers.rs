@@ -107,8 +107,12 @@ impl Adapter {
             let read = read.await;
             drop(alone);
             if let Err(Error::NoAllowance { quota, .. }) = read {
+                if is_read_ahead {
+                    // It runs megabytes ahead of the stores, so to count those would show nothing.
+                    return Err(Errno::AGAIN);
+                }
                 drop(turn);
-                Box::pin(self.count_stores(quota)).await?;
+                Box::pin(self.count_stores(file, quota, request.header.thread)).await?;
                 turn = self.cache.turn_to_fill(inode).await;
                 continue;
             }

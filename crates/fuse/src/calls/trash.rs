@@ -12,8 +12,8 @@ use allmend_fs::{FileId, TrashJob};
 use rustix::io::Errno;
 
 use super::{Adapter, errno};
-use crate::TRASH_ATTRIBUTE;
 use crate::protocol::request::Request;
+use crate::{TRASH_ATTRIBUTE, TRASH_FROM_ABOVE};
 
 /// How many jobs one user may have. A further one ends that which has been idle longest.
 const JOBS_PER_USER_MAX: usize = 64;
@@ -66,6 +66,7 @@ impl Adapter {
         value: &[u8],
         request: &Request,
     ) -> Result<(), Errno> {
+        let value = value.strip_prefix(TRASH_FROM_ABOVE).unwrap_or(value);
         let query = serde_json::from_slice(value).map_err(|_| Errno::INVAL)?;
         let job = TrashJob::new(dir, query).map_err(errno)?;
         let (uid, mut jobs) = (request.header.uid, self.trash_jobs.waiting.borrow_mut());
@@ -83,6 +84,7 @@ impl Adapter {
     /// The next bytes of a job's events, and no more than `room`. There may be none yet.
     pub(super) async fn continue_trash_job(
         &self,
+        dir: FileId,
         number: u64,
         room: u32,
         request: &Request,
@@ -90,6 +92,7 @@ impl Adapter {
         let key = (request.header.uid, number);
         let Waiting { mut job, mut unread, .. } =
             self.trash_jobs.waiting.borrow_mut().remove(&key).ok_or(Errno::NODATA)?;
+        job.start_at(dir);
         if unread.is_empty() {
             let events = job.step(&self.fs, &self.sender(request)).await.map_err(errno)?;
             events.iter().for_each(|event| event.encode(&mut unread));

@@ -35,3 +35,23 @@ fn what_a_silent_node_used_before_there_was_a_limit_counts() {
         rig.kill(&nodes[2]);
     });
 }
+
+#[test]
+fn counters_that_could_not_be_read_for_a_moment_count_again() {
+    on_volume(256 * MIB, async |rig| {
+        let (stayer, leaver) = (rig.mount().await, rig.mount().await);
+        let top = limited(&stayer, "show", bytes(20 * MIB)).await;
+        leaver.run(async move |fs| put(fs, top, "old", &vec![1; 18 << 20]).await.unwrap()).await;
+        rig.unmount(&leaver).await;
+        let kind = [&b"AlMb"[..], &[allmend_format::BlockKind::Counters as u8]].concat();
+        let pages = (0..256 * MIB).step_by(4096).filter(|offset| rig.disk.peek(offset + 8, 5) == kind);
+        let bad = |offset| allmend_disk::BadRange { offset, bytes: 512, reads: true, writes: false };
+        let sound = rig.disk.faults();
+        rig.disk
+            .set_faults(allmend_disk::Faults { bad_ranges: pages.map(bad).collect(), ..rig.disk.faults() });
+        assert_eq!(stayer.run(async move |fs| quota_of(fs, top).await).await.used.files, 0);
+        rig.disk.set_faults(sound);
+        sleep(Duration::from_secs(2)).await;
+        assert_refused(stayer.run(async move |fs| put(fs, top, "new", &vec![1; 10 << 20]).await).await);
+    });
+}

@@ -72,10 +72,15 @@ struct Model {
     readable: BTreeSet<(u32, FileId, u64)>,
     first_seen: BTreeMap<FileId, Instant>,
     restored: usize,
+    /// A private directory that the next step opens, on whichever node.
+    to_open: Option<FileId>,
 }
 
 impl Model {
     async fn step(&mut self, fs: &Fs) {
+        if let Some(dir) = self.to_open.take() {
+            fs.setattr(dir, SetAttr { permissions: Some(0o777), ..SetAttr::default() }).await.unwrap();
+        }
         let (all, uid) = (walk(fs).await, pick(&USERS));
         for it in &all {
             self.readable.extend(it.users_with(READ).iter().map(|uid| (*uid, it.attr.file, it.attr.size)));
@@ -107,6 +112,8 @@ impl Model {
             "restore",
             "restore to",
             "sleep",
+            "withdraw",
+            "clear and open",
         ]);
         print!("\n{uid} {call}: {} ({file}), {path}, {mode:o}", one.path);
         let outcome = match call {
@@ -130,6 +137,23 @@ impl Model {
             "chattr" if !file.is_directory() => {
                 let flags = pick(&[FileFlags::IMMUTABLE, FileFlags::empty(), FileFlags::empty()]);
                 fs.set_flags_for(file, flags, &Root).await.map(drop)
+            }
+            "withdraw" if fs.link_for(file, dir, name, caller).await.is_ok() => {
+                self.readable.extend(USERS.map(|uid| (uid, file, one.attr.size)));
+                fs.remove_for(dir, name, false, &Root).await.unwrap();
+                fs.write(&fs.open(file).await.unwrap().0, WriteAt::End, b"x").await.map(drop)
+            }
+            "clear and open" => {
+                let with = |permissions, kind| NewFile { permissions, ..new(kind) };
+                let Ok(made) = fs.make_for(dir, name, with(0o700, FileKind::Directory), caller).await else {
+                    return;
+                };
+                let old = fs.make(made.file, b"a", with(0o666, FileKind::Regular)).await.unwrap().file;
+                sleep(Duration::from_secs(MIN_AGE_SECONDS.into())).await;
+                assert_eq!(fs.remove_for(made.file, b"a", false, caller).await.unwrap(), old);
+                sleep(Duration::from_millis(100)).await;
+                self.to_open = Some(made.file);
+                Ok(())
             }
             "remove" => self.remove(fs, one, caller).await,
             "rm -r" => {
