@@ -174,6 +174,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A full thin disk lost stores to space that was set aside](bugs/a-thin-disk-lost-stores-to-allocated-space.md)
 [docs/known-issues.md](../docs/known-issues.md) says what is left of each.
 
+- [Ganesha keeps a moved directory's old parent](bugs/ganesha-keeps-old-parents.md)
+- [An NFS lookup fails while a link is pointed elsewhere](bugs/ganesha-reads-a-link-in-steps.md)
 - [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
 - [A call waited half a second for an absence that had ended](bugs/a-made-name-was-waited-out-as-absent.md)
 - [On Linux 6.18, io_uring read the same bytes again and again](bugs/a-ring-read-on-from-its-start.md)
@@ -500,7 +502,12 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A second link of an `O_TMPFILE` said `ENOENT`](bugs/a-second-link-of-an-unnamed-file-failed.md)
 - [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)
 - [A rename that failed detached the mounts in its target](bugs/a-failed-rename-detached-mounts.md)
+- [Two short cuts in a hot directory skipped checks](bugs/a-hot-directory-skipped-checks.md)
+- [A job kept a lent priority after its node was killed](bugs/a-loan-outlived-its-node.md)
+- [The kernel's timeout for requests ended a mount](bugs/a-request-timeout-ended-the-mount.md)
 - [A resumed listing showed deleted names](bugs/a-resumed-listing-was-stale.md)
+- [An NFS listing failed in a takeover](bugs/an-nfs-listing-failed-in-a-takeover.md)
+- [In an overlay, the node went by the wrong rights](bugs/an-overlay-went-by-the-wrong-rights.md)
 - [On an array that refuses resets, a failover or a quick remount stopped the farm for 3 minutes](bugs/refused-reset-stops-the-farm.md)
 - [Removals and renames of directories said ESTALE or EBUSY](bugs/removals-and-renames-said-estale-or-ebusy.md)
 - [A removed directory says ESTALE to a caller outside the node's container](bugs/removed-directory-is-stale-outside-the-container.md)
@@ -532,6 +539,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Stores that found the volume full were lost quietly](bugs/stores-on-a-full-volume-were-lost-quietly.md)
 - [Stores to a mapping were not durable within a second](bugs/stores-were-not-durable-within-a-second.md)
 - [A disk that stalled for 2.2 s in every 4 prevented all recovery](bugs/stuttering-disk-prevents-recovery.md)
+- [The cache ignored a container's limit on memory](bugs/the-cache-ignored-a-containers-limit.md)
 - [Moves of directories starved when all nodes tangled the same few](bugs/tangled-moves-starve.md)
 - [The load driver's tests ended before their scenes had begun](bugs/the-load-drivers-tests-ran-out-of-time.md)
 - [Torture's rehearsal trusted tmpfs to list every name](bugs/tmpfs-skips-names-in-a-listing.md)

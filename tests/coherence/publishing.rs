@@ -122,3 +122,44 @@ fn a_stat_of_a_hot_directory_shows_each_change_between_two_checks() {
         }
     });
 }
+
+/// The node is only shown the sign of SELinux.
+#[test]
+fn under_selinux_the_kernel_sees_what_a_rename_replaces() {
+    with_hot_directory(|farm| {
+        gain_confidence(farm);
+        farm.shell("touch 1/hot/0; mount -t tmpfs none /sys/fs; mkdir /sys/fs/selinux; touch /sys/fs/selinux/enforce");
+        let presumed = || farm.node(1).counter("/fuse/absences_presumed");
+        let before = presumed();
+        for number in 0..20 {
+            fs::rename(farm.path(1, format!("hot/{number}")), farm.path(1, format!("hot/{}", number + 1)))
+                .unwrap();
+        }
+        farm.shell("umount /sys/fs");
+        assert_eq!(presumed(), before);
+    });
+}
+
+#[test]
+fn an_overlay_that_a_user_has_mounted_copies_a_hot_directory_up_with_its_latest_times() {
+    with_hot_directory(|farm| {
+        farm.shell(
+            r#"mkdir -m 777 0/hot/sub; chmod 777 0/hot; caps=+sys_admin,+dac_override,+fowner,+chown,+mknod
+            for round in {1..10}; do mkdir -p ../$round/{upper,work,merged}; done
+            setpriv --reuid 1000 --regid 1000 --clear-groups --inh-caps $caps --ambient-caps $caps /usr/bin/python3 - <<'END'
+import ctypes, os, time
+libc = ctypes.CDLL(None)
+for top in [f"../{round}" for round in range(1, 11)]:
+    merged, options = f"{top}/merged".encode(), f"lowerdir=1,upperdir={top}/upper,workdir={top}/work,index=off"
+    assert libc.mount(b"none", merged, b"overlay", 0, options.encode()) == 0
+    time.sleep(0.02)
+    for _ in range(10):
+        os.mknod("1/hot/part"), os.unlink("1/hot/part")
+    changed = os.stat("0/hot").st_mtime_ns
+    os.mkdir(merged + b"/hot/sub/new")
+    assert libc.umount(merged) == 0
+    assert os.stat(f"{top}/upper/hot").st_mtime_ns >= changed
+END"#,
+        );
+    });
+}

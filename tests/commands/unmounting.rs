@@ -106,3 +106,26 @@ fn a_fallocate_that_a_leaving_node_cuts_short_is_not_told_of_a_signal() {
     });
     assert_eq!(outcome, Err(rustix::io::Errno::NOTCONN));
 }
+
+/// That setting binds the whole machine. So only the node is shown it, and `umount -f` ends the connection as it would.
+#[test]
+fn a_mount_that_a_timeout_of_requests_may_have_ended_exits_with_1() {
+    const SETTING: &str = "/proc/sys/fs/fuse/default_request_timeout";
+    if !fs::exists(SETTING).unwrap() {
+        return allmend_env::skipped("requests time out only from Linux 6.15");
+    }
+    for options in [&[][..], &["--rejoin"]] {
+        let farm = Farm::new(0);
+        fs::create_dir_all(farm.dir().join("mnt")).unwrap();
+        farm.shell(&format!(
+            "echo 15 >{0}/timeout; mount --bind {0}/timeout {SETTING}",
+            farm.dir().display()
+        ));
+        let node = farm.spawn(0, |command| _ = command.args(options));
+        node.wait_for_log("set fs.fuse.");
+        let _job = File::open(node.root()).unwrap();
+        farm.shell("! umount -f 0");
+        assert_eq!(node.wait().code(), Some(1), "{}", node.log());
+        farm.shell(&format!("umount {SETTING}"));
+    }
+}

@@ -180,3 +180,10 @@ fn a_purge_takes_the_types_out_of_prunefs() {
     );
     assert_eq!(left, "PRUNEFS=\"nfs\"\n");
 }
+
+#[test]
+fn the_helpers_synopsis_has_the_value_of_its_options() {
+    let (farm, _) = volume();
+    let synopsis = farm.shell(&format!("{PROGRAM} manual ..; grep -A1 SYNOPSIS ../man8/mount.allmend.8"));
+    assert!(synopsis.contains("OPTIONS"), "{synopsis}");
+}

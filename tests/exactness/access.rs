@@ -123,7 +123,7 @@ fn acl(permissions: [u8; 6]) -> Vec<u8> {
 }
 
 /// Makes the tree that follows from `seed`, and has `look` fill a kernel's caches before it gets its permissions.
-fn plant(top: &Path, seed: u64, look: impl Fn()) {
+pub fn plant(top: &Path, seed: u64, look: impl Fn()) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     for dir in ["", "a", "b"] {
         fs::create_dir(top.join(dir)).unwrap();
@@ -160,7 +160,7 @@ fn plant(top: &Path, seed: u64, look: impl Fn()) {
 }
 
 /// All that is compared of each name.
-fn describe(top: &Path) -> [String; 5] {
+pub fn describe(top: &Path) -> [String; 5] {
     NAMES.map(|name| {
         let Ok(is) = fs::symlink_metadata(top.join(name)) else { return format!("{name}: absent") };
         let get = |attribute| {
@@ -206,6 +206,49 @@ impl Caller {
         };
         in_parallel(1, on_new_thread)[0]
     }
+}
+
+/// Makes the call with this name under `top`, as a user who has no capabilities and is in no team.
+pub fn call_as_user(what: &str, top: &Path) -> Result<()> {
+    let (_, call) = CALLS.iter().find(|(name, _)| *name == what).unwrap();
+    Caller { user: USER, groups: &[], capabilities: CapabilitySet::empty() }.make(*call, top)
+}
+
+/// An overlay differs from a plain file system, so the model is an overlay too. Half the trees start in the lower layer.
+#[test]
+fn an_overlay_on_the_volume_allows_and_refuses_what_a_local_one_would() {
+    let farm = crate::common::Farm::new(1);
+    farm.shell(
+        "mkdir ../local; mount -t tmpfs none ../local; mkdir {0,../local}/{lower,upper,work} ../{real,model}",
+    );
+    let [volume, local, real, model] = ["mnt/0", "local", "real", "model"].map(|it| farm.dir().join(it));
+    if set(&local, "user.old", b"1").and(set(&local, ACCESS_ACL, &acl([7; 6]))).is_err() {
+        farm.shell("umount ../local");
+        return allmend_env::skipped("tmpfs has no ACLs or extended attributes to compare with");
+    }
+    let cases = 0..tries(400, 20_000);
+    for (case, base) in cases.clone().flat_map(|case| [(case, &volume), (case, &local)]) {
+        let top = base.join(format!("{}/{case}", ["lower", "upper"][case / CALLS.len() % 2]));
+        plant(&top, case as u64, || {});
+        // The kernel learns the mode that an ACL has brought only when it is asked, and an overlay does not ask.
+        describe(&top);
+    }
+    farm.shell(
+        "lay() { mount -t overlay none ../$2 -o lowerdir=$1/lower,upperdir=$1/upper,workdir=$1/work,index=off,metacopy=off; }
+        lay 0 real; lay ../local model",
+    );
+    let differences = Vec::from_iter(cases.filter_map(|case| {
+        let ((what, call), caller) =
+            (CALLS[case % CALLS.len()], Caller::draw(&mut SmallRng::seed_from_u64(!(case as u64))));
+        let [due, got] = [&model, &real]
+            .map(|base| base.join(case.to_string()))
+            .map(|top| (caller.make(call, &top), describe(&top)));
+        (due.0.is_ok() != got.0.is_ok() || due.1 != got.1)
+            .then(|| format!("{case}, {what} for {caller:?}: {got:?} instead of {due:?}"))
+    }));
+    farm.shell("umount ../{real,model,local}");
+    assert!(differences.is_empty(), "{differences:#?}");
+    farm.finish();
 }
 
 #[test]

@@ -4,7 +4,7 @@
 //! are short by default. `ALLMEND_TEST_LONG=1` runs each for minutes, on every [kind](rig::Kind) of mount, and
 //! `ALLMEND_TEST_KINDS=Ordinary,Local` chooses the kinds. Add `--nocapture` to see the counts of those that pass.
 
-mod access;
+pub mod access;
 mod appends;
 mod attributes;
 mod busy;

@@ -140,3 +140,16 @@ fn a_user_goes_on_saving_in_an_overlay_after_an_upgrade() {
     );
     rig.finish();
 }
+
+#[test]
+fn an_acl_that_is_set_in_an_overlay_binds_at_once() {
+    let farm = Farm::new(1);
+    let said = farm.shell(
+        "mkdir ../{lower,merged} 0/{upper,work}
+        mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=off
+        (cd ../merged; mkdir dir; echo secret | tee dir/file >file; setfacl -m u:1001:r,o::- file dir
+        setpriv --reuid 1000 --regid 1000 --clear-groups cat file dir/file || true); umount ../merged",
+    );
+    assert!(!said.contains("secret"), "{said}");
+    farm.finish();
+}

@@ -134,6 +134,7 @@ class BareNfs(Client):
 
     CLOSE, COMMIT, CREATE, GETFH, LOOKUP, LOOKUPP, OPEN, OPEN_CONFIRM, PUTFH = 4, 5, 6, 10, 15, 16, 18, 20, 22
     PUTROOTFH, READ, RENAME, SAVEFH, SETCLIENTID, SETCLIENTID_CONFIRM, WRITE = 24, 25, 29, 32, 35, 36, 38
+    READDIR = 26
     STALE, DELAY = 70, 10008
     FORGOTTEN = (10011, 10022, 10023, 10025)
 
@@ -208,6 +209,10 @@ class BareNfs(Client):
 
     def load(self, path):
         return self.read(self.open(path))
+
+    def list(self, path):
+        """The first reply of a listing, as it comes."""
+        return self.compound(self.at(self.open(path)), words(self.READDIR, 0, 0, 0, 0, 1 << 16, 1 << 16, 0))
 
     def close(self, file):
         self.compound(self.at(file), words(self.COMMIT, 0, 0, 0))

@@ -8,6 +8,7 @@ use std::path::Path;
 use std::process::Command;
 
 use crate::common::{Process, contents, wait_until};
+use crate::exactness::access::{call_as_user, describe, plant};
 use crate::rejoining::rig::{Fault, NO_COMMITS, Rig};
 
 struct Gateway {
@@ -63,13 +64,18 @@ impl Gateway {
         let (path, state) = (rig.dir().join("smb.conf"), rig.dir().join("samba").display().to_string());
         let places = ["private dir", "lock directory", "state directory", "cache directory", "pid directory"];
         let places = places.map(|place| format!("{place} = {state}\n")).concat();
-        let global = format!("[global]\n{places}map to guest = bad user\nguest ok = yes\n");
+        let global =
+            format!("[global]\n{places}map to guest = bad user\nguest ok = yes\nguest account = visitor\n");
         let mount = rig.node(node).root().display().to_string();
         let changes = [("/mnt/farm", &*mount), ("[global]\n", &*global)];
         configure(&path, include_str!("../../packaging/gateway/smb.conf"), &changes);
         let smbd =
             format!("setsid smbd --foreground --no-process-group --debug-stdout -d 2 -s {}", path.display());
-        let server = serve(rig, &format!("mkdir -p {state} /var/log/samba /run/samba"), &smbd);
+        let prepare = format!(
+            "mkdir -p {state} /var/log/samba /run/samba
+             echo visitor:x:7000:7000::/:/bin/false | cat /etc/passwd - >/run/passwd; mount --bind /run/passwd /etc/passwd"
+        );
+        let server = serve(rig, &prepare, &smbd);
         server.wait_for_log("waiting for connections");
         let address = path.display().to_string();
         Self { server, lasting_address: address.clone(), address }
@@ -278,4 +284,93 @@ fn a_ganesha_that_reads_no_acls_is_not_started() {
         said.contains("ignores POSIX ACLs") && said.contains("status 78") && !said.contains("-E"),
         "{said}"
     );
+}
+
+#[test]
+fn an_nfs_listing_outlives_the_gateways_node() {
+    let rig = rig();
+    let gateway = Gateway::ganesha(&rig, 0);
+    let client = start(&rig, "lists_until_told", &gateway.lasting_address);
+    client.wait_for_log("listed");
+    for _ in 0..6 {
+        rig.renew(Fault::Upgrade);
+        rig.renew(Fault::Kill);
+    }
+    tell(&rig, "end");
+    expect_success(client);
+    gateway.finish(&rig);
+}
+
+#[test]
+fn over_nfs_a_directory_that_another_node_has_moved_has_its_new_parent() {
+    allmend_env::known_bug("ganesha-keeps-old-parents", "it has its old parent", || {
+        expect_guarded(Gateway::ganesha, "parents")
+    });
+}
+
+#[test]
+fn each_nfs_lookup_finds_a_link_that_a_job_keeps_pointing_elsewhere() {
+    allmend_env::known_race("ganesha-reads-a-link-in-steps", "Errno 10006", || {
+        expect_guarded(Gateway::ganesha, "links")
+    });
+}
+
+/// The calls of `exactness::access` that both protocols have.
+const SHARED_CALLS: [&str; 9] =
+    ["O_RDONLY", "O_TRUNC", "create", "write", "mkdir", "unlink", "rmdir", "rename within", "rename across"];
+
+/// Makes each of these `calls` in many drawn trees, on a node and through a gateway.
+fn expect_no_more_rights(serve: fn(&Rig, usize) -> Gateway, calls: &[&str]) {
+    let rig = rig();
+    let gateway = serve(&rig, 0);
+    let draw = |case: usize| {
+        let (what, [model, real]) =
+            (calls[case % calls.len()], ["model", ""].map(|it| rig.path(1, format!("{it}{case}"))));
+        plant(&model, case as u64, || {});
+        // Clients follow a link by themselves, and open no FIFO on the server.
+        fs::symlink_metadata(model.join("a/x")).ok().filter(|it| it.is_file() || it.is_dir())?;
+        let before = describe(&model);
+        call_as_user(what, &model)
+            .err()
+            .filter(|it| matches!(*it, rustix::io::Errno::ACCESS | rustix::io::Errno::PERM))?;
+        plant(&real, case as u64, || {});
+        Some((format!("{case} {what}\n"), real, before))
+    };
+    let refused = Vec::from_iter((0..calls.len() * 60).filter_map(draw));
+    fs::write(rig.dir().join("cases"), String::from_iter(refused.iter().map(|it| it.0.as_str()))).unwrap();
+    let said = guard(&rig, &gateway, "table");
+    let outcomes = Vec::from_iter(said.lines().filter_map(|line| line.strip_prefix("worked ")));
+    assert!(outcomes.len() == refused.len() && refused.len() > calls.len(), "{said}");
+    let granted =
+        Vec::from_iter(refused.iter().zip(outcomes).filter_map(|((case, real, before), outcome)| {
+            (outcome != "False" || describe(real) != *before).then(|| {
+                format!("{} {outcome} {} {:?}", case.trim(), describe(real) != *before, &before[..4])
+            })
+        }));
+    assert!(granted.is_empty(), "a node refuses these: {granted:#?}");
+}
+
+#[test]
+fn an_nfs_client_may_do_nothing_that_a_node_refuses() {
+    let own = [
+        "stat",
+        "truncate",
+        "symlink",
+        "chmod",
+        "chown to oneself",
+        "chown to another",
+        "chgrp to the team",
+        "set times",
+    ];
+    expect_no_more_rights(Gateway::ganesha, &[&SHARED_CALLS[..], &own].concat());
+}
+
+#[test]
+fn an_smb_client_may_do_nothing_that_a_node_refuses() {
+    expect_no_more_rights(Gateway::samba, &SHARED_CALLS);
+}
+
+#[test]
+fn an_nfs_client_may_link_no_file_that_a_node_refuses_him() {
+    expect_no_more_rights(Gateway::ganesha, &["link"]);
 }

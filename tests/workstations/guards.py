@@ -80,7 +80,12 @@ def set_id():
     assert not works(client.call, "link", "tool", "mine")
     client.call("truncate", "tool", c_uint64(2))
     assert (tool.read_text(), tool.stat().st_mode & 0o7777) == ("sc", 0o775)
-    client.call("link", "tool", "link")
+    assert not works(client.call, "link", "tool", "anybodys")
+    subprocess.run("install -dm775 -g1000 team; install -d -o1000 home", shell=True, cwd=node, check=True)
+    client.call("link", "tool", "team/link")
+    client.call("link", make("own", 1000, 1000, 0o600).name, "home/link")
+    client.save("draft", b"scene")
+    client.call("link", "draft", "published")
     client = BareNfs(1000)
     for change in [lambda: client.write(client.open("tool"), 0, b"S"), lambda: client.create("tool")]:
         tool.chmod(0o6775)
@@ -119,6 +124,59 @@ def runs():
         (node / f"tool{number}").chmod(0o755)
         while not works(subprocess.call, [node / f"tool{number}"]):
             time.sleep(0.05)
+
+
+def parents():
+    client = BareNfs(1000)
+    for place in ["wip/shot", "final"]:
+        (node / place).mkdir(parents=True)
+    client.open("wip/shot")
+    (node / "wip/shot").rename(node / "final/shot")
+    assert client.open("final/shot/..") == client.open("final"), "it has its old parent"
+
+
+def links():
+    """Looks a symbolic link up while it is pointed at targets of two lengths."""
+    client = BareNfs(1000)
+    (node / "latest").symlink_to("v")
+    script = "for _ in $(seq 200); do ln -sfn vv latest; ln -sfn v latest; done"
+    job = subprocess.Popen(script, shell=True, cwd=node)
+    while job.poll() is None:
+        client.open("latest")
+
+
+def table():
+    """Makes the call that each line of `cases` names in that case's tree, and prints whether it has worked."""
+    client = Nfs(server + "&uid=7000&gid=7000") if server.startswith("nfs") else Smb(server)
+
+    def write(path):
+        file = client.open(path, writes=True)
+        client.write(file, 9, b"more")
+        client.close(file)
+
+    calls = {
+        "O_RDONLY": lambda x, top: client.sizes(x) if (node / x).is_dir() else client.load(x),
+        "O_TRUNC": lambda x, top: client.close(client.empty(x)),
+        "create": lambda x, top: client.close(client.create(f"{top}/a/new")),
+        "write": lambda x, top: write(x),
+        "mkdir": lambda x, top: client.mkdir(f"{top}/a/new"),
+        "unlink": lambda x, top: client.unlink(x),
+        "rmdir": lambda x, top: client.rmdir(x),
+        "rename within": lambda x, top: client.rename(x, f"{top}/a/new"),
+        "rename across": lambda x, top: client.rename(x, f"{top}/b/y"),
+        "stat": lambda x, top: client.stat(x),
+        "truncate": lambda x, top: client.call("truncate", x, c_uint64(1)),
+        "symlink": lambda x, top: client.call("symlink", b"x", f"{top}/a/new"),
+        "link": lambda x, top: client.call("link", f"{top}/b/y", f"{top}/a/new"),
+        "chmod": lambda x, top: client.call("chmod", x, 0o7751),
+        "chown to oneself": lambda x, top: client.call("chown", x, 7000, -1),
+        "chown to another": lambda x, top: client.call("chown", x, 7001, -1),
+        "chgrp to the team": lambda x, top: client.call("chown", x, -1, 7100),
+        "set times": lambda x, top: client.call("utimes", x, (c_uint64 * 4)(9, 0, 9, 0)),
+    }
+    for line in (Path(farm) / "cases").read_text().splitlines():
+        top, what = line.split(" ", 1)
+        print("worked", works(calls[what], f"{top}/a/x", top))
 
 
 def deletes():

@@ -129,6 +129,22 @@ def lists_while_jobs_publish():
     assert fails(lambda: client.open(f"{top}/part")) and fails(lambda: client.sizes(f"{top}/staging"))
 
 
+def lists_until_told():
+    """A job renames frames all the while, and the gateway's node is replaced."""
+    for number in range(100):
+        (shot / f"frame{number}").touch()
+
+    def rename():
+        for number in itertools.count():
+            (shot / f"frame{number}").rename(shot / f"frame{number + 100}")
+            time.sleep(0.005)
+
+    multiprocessing.get_context("fork").Process(target=rename, daemon=True).start()
+    while not is_told("end"):
+        assert b"frame" in client.list(top)
+        print("listed")
+
+
 def meets_locks():
     (shot / "database").write_bytes(b"rows")
     lock = NfsLock(client, f"{top}/database") if is_nfs else SmbLock(f"{top}/database")

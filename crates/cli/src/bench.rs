@@ -178,7 +178,7 @@ fn show(progress: Progress) {
             )
         }
         Progress::Auditing { done, units } => format!("checking what was written: {done} of {units}"),
-        Progress::CleaningUp => "removing the files".into(),
+        Progress::CleaningUp => "removing the files, which can take minutes (--keep leaves them)".into(),
     };
     if std::io::stderr().is_terminal() { eprint!("{CLEAR_LINE}{line}") } else { eprintln!("{line}") }
 }

@@ -44,6 +44,8 @@ impl Args {
         clap_mangen::Man::new(command.clone()).section("8").source(source).render(&mut page)?;
         // The generator files everything under section 1 when it refers to it, and has no name for examples.
         let page = String::from_utf8(page)?.replace("(1)\n", "(8)\n").replace(".SH EXTRA", ".SH NOTES\n.nf");
+        // Its synopsis leaves out the value of an option that has only a short name.
+        let page = page.replace(r"[\fB\-o \fR]", r"[\fB\-o\fR \fIOPTIONS\fR]");
         fs::write(self.dir.join(format!("man8/{name}.8")), page)?;
         command.get_subcommands().filter(|it| !it.is_hide_set()).try_for_each(|it| self.write_pages(it))
     }

@@ -1,7 +1,8 @@
-//! Keeps a node's memory near what its cache holds, and has the cache give way when the machine is short.
+//! Keeps a node's memory near what its cache holds, and has the cache give way when the machine or its control group is short.
 //!
 //! See `journal/decisions/node-cache.md`.
 
+use std::path::Path;
 use std::time::Duration;
 
 use allmend_env::{sleep, timeout};
@@ -30,7 +31,8 @@ pub async fn tend(fs: &Fs) -> ! {
             }
         };
         let is_short = std::fs::read_to_string("/proc/meminfo").ok().and_then(|it| is_short(&it));
-        fs.note_memory(is_short.unwrap_or(false));
+        let groups = std::fs::read_to_string("/proc/self/cgroup").unwrap_or_default();
+        fs.note_memory(is_short.unwrap_or(false) || is_any_group_short(&groups, "/sys/fs/cgroup".as_ref()));
         if has_turned_over {
             sleep(REUSE).await;
             mimalloc::collect(true);
@@ -38,18 +40,52 @@ pub async fn tend(fs: &Fs) -> ! {
     }
 }
 
+fn field(text: &str, name: &str) -> Option<u64> {
+    text.lines().find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse().ok())
+}
+
 fn is_short(meminfo: &str) -> Option<bool> {
-    let kib = |name| {
-        meminfo
-            .lines()
-            .find_map(|line| line.strip_prefix(name)?.split_whitespace().next()?.parse::<u64>().ok())
-    };
-    Some(kib("MemAvailable:")? < kib("MemTotal:")? / SPARE_SHARE)
+    Some(field(meminfo, "MemAvailable:")? < field(meminfo, "MemTotal:")? / SPARE_SHARE)
+}
+
+/// The same for the `groups` that `/proc` lists, and those above them. A container may have its own at the `top`.
+fn is_any_group_short(groups: &str, top: &Path) -> bool {
+    groups.lines().filter_map(|line| line.split_once(':')?.1.split_once(":/")).any(|(controller, group)| {
+        let (limit, usage, prefix) = match controller {
+            "" => ("memory.max", "memory.current", ""),
+            "memory" => ("memory.limit_in_bytes", "memory.usage_in_bytes", "total_"),
+            _ => return false,
+        };
+        let is_short = |group: &Path| {
+            let read = |name| std::fs::read_to_string(top.join(controller).join(group).join(name)).ok();
+            let (limit, usage) = (field(&read(limit)?, "")?, field(&read(usage)?, "")?);
+            let excess = usage.checked_sub(limit - limit / SPARE_SHARE)?;
+            let stat = read("memory.stat")?;
+            let pages = |list| field(&stat, &format!("{prefix}{list}_file "));
+            Some(excess > pages("active")? + pages("inactive")?)
+        };
+        Path::new(group).ancestors().any(|group| is_short(group) == Some(true))
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_control_group_is_short_by_a_limit_above_it_and_not_by_its_page_cache() {
+        let top = tempfile::tempdir().unwrap();
+        std::fs::create_dir_all(top.path().join("pod/node")).unwrap();
+        let put = |name, text: &str| std::fs::write(top.path().join("pod").join(name), text).unwrap();
+        put("node/memory.max", "max\n");
+        put("memory.max", "1600\n");
+        put("memory.current", "1590\n");
+        let is_short = |cached| {
+            put("memory.stat", &format!("inactive_file {cached}\nactive_file 10\n"));
+            is_any_group_short("0::/pod/node\n", top.path())
+        };
+        assert_eq!([79, 80].map(is_short), [true, false]);
+    }
 
     #[test]
     fn memory_is_short_by_what_is_available_and_not_by_what_is_free() {

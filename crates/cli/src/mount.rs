@@ -381,6 +381,9 @@ impl Args {
             reporter.serve_metrics(listener);
         }
         tracing::info!("mounted {} on {dir} as node {}", self.disk.url, fs.cluster().me());
+        allmend_mount::request_timeout_setting().inspect(|name| {
+            tracing::warn!("a long wait for a lock or for the disk can end this mount; set {name} to 0");
+        });
         say_ready();
         let ending = tokio::select! {
             biased;

@@ -31,6 +31,7 @@ const WANTED: u64 = IN_OLDEST_KERNEL
     | feature::INIT_EXT
     | feature::HAS_EXPIRE_ONLY
     | feature::DIRECT_IO_ALLOW_MMAP
+    | feature::REQUEST_TIMEOUT
     | feature::HAS_SYNCFS;
 
 /// How many pages a request can have, unless `fs.fuse.max_pages_limit` says otherwise, which came with Linux 6.13.
@@ -69,7 +70,11 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
     let limit = kernel.request_pages_limit().unwrap_or(DEFAULT_PAGES_LIMIT);
     let enough = pages_for_any_write(kernel.page_bytes());
     let pages = limit.min(if oldest_kernel { DEFAULT_PAGES_LIMIT } else { enough });
-    let (answer, features, minor) = agree(&mut request, oldest_kernel, pages)?;
+    let (mut answer, features, minor) = agree(&mut request, oldest_kernel, pages)?;
+    if kernel.times_requests_out() {
+        // A wait for a lock would end the mount. Zero stands for the machine's default, so there is no asking for none.
+        answer.request_timeout_seconds = u16::MAX;
+    }
     kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
     Ok(Features {
         asks_for_handles: features & feature::EXPORT_SUPPORT != 0,

@@ -120,8 +120,23 @@ pub trait Kernel {
     /// Says that the node's own `thread` has asked the file numbered `ino` for [`PROBE_ATTRIBUTE`](crate::PROBE_ATTRIBUTE).
     fn note_probe(&self, _thread: u32, _ino: u64) {}
 
-    /// Whether the request of `thread` comes from an overlay.
-    fn is_in_overlay(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+    /// Whether the machine ends a connection that leaves a request unanswered for too long.
+    fn times_requests_out(&self) -> bool {
+        false
+    }
+
+    /// Whether `thread` itself has `CAP_FSETID` or is in `group`, whatever it has been lent.
+    fn keeps_set_id(&self, _thread: u32, _group: Option<u32>) -> bool {
+        false
+    }
+
+    /// Whether a security module has a say in each file's removal.
+    fn has_security_labels(&self) -> bool {
+        false
+    }
+
+    /// Whether the request of `thread` comes from a function of the kernel's whose name has this `start`.
+    fn is_within(&self, _thread: u32, _start: &'static str) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
 

@@ -69,3 +69,10 @@ impl Options {
         flags.chain(self.subdir.iter().map(|path| format!("--subdir={}", path.display()))).collect()
     }
 }
+
+/// The setting by which this machine ends a mount whose request has waited for too long, if there is one.
+pub fn request_timeout_setting() -> Option<&'static str> {
+    let value = |name: &str| std::fs::read_to_string(format!("/proc/sys/{}", name.replace('.', "/")));
+    let names = ["fs.fuse.max_request_timeout", "fs.fuse.default_request_timeout"];
+    names.into_iter().find(|name| value(name).is_ok_and(|it| it.trim() != "0"))
+}

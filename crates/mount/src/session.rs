@@ -260,7 +260,14 @@ impl Session {
                 await_disk(adapter.fs()).await;
                 let _ = spawn_blocking(move || place.detach()).await;
             }
-            let ending = if is_saved { Ending::Left } else { Ending::LostPages };
+            let mut ending = if is_saved { Ending::Left } else { Ending::LostPages };
+            if let Some(setting) = crate::request_timeout_setting().filter(|_| !was_mounted)
+                && let place = Arc::clone(&mountpoint)
+                && spawn_blocking(move || place.outlives_connection()).await.unwrap_or(true)
+            {
+                ending =
+                    Ending::Stopped(format!("the kernel has ended the connection, perhaps by {setting}"));
+            }
             // Programs may still have files open. Their calls are refused from now on, and the
             // locks stay until what the kernel was told has timed out.
             let timed_out = adapter.fs().cluster().lease_end();

@@ -42,6 +42,16 @@ impl Sender<'_> {
         self.header.uid == 0 && self.is_in_our_user_namespace()
     }
 
+    /// Whether it has the ids of one who could mount an overlay, and lacks some of the capabilities.
+    pub fn is_weakened_root(&self) -> bool {
+        use Capability::*;
+        let all = [Chown, DacOverride, DacReadSearch, Fowner, Fsetid];
+        self.credentials().is_some_and(|known| {
+            (self.header.uid == 0 || known.mapped_ids.is_some())
+                && all.into_iter().any(|it| known.capabilities >> it as u32 & 1 == 0)
+        })
+    }
+
     fn is_in_our_user_namespace(&self) -> bool {
         self.credentials().is_none_or(|known| known.mapped_ids.is_none())
     }
@@ -82,11 +92,9 @@ impl Caller for Sender<'_> {
             capability != Capability::SysAdmin && ranges.iter().any(|range| range.contains(&id.into()))
         };
         // The kernel has checked those already.
-        let is_lent = self.has_loan
-            && matches!(
-                capability,
-                Capability::DacOverride | Capability::DacReadSearch | Capability::Fowner | Capability::Chown
-            );
+        use Capability::{Chown, DacOverride, DacReadSearch, Fowner, Fsetid};
+        let is_lent =
+            self.has_loan && matches!(capability, DacOverride | DacReadSearch | Fowner | Chown | Fsetid);
         (is_lent || credentials.capabilities >> capability as u32 & 1 != 0)
             && credentials.mapped_ids.as_ref().is_none_or(|[users, groups]| {
                 is_mapped(users, uid) && (gid == ANY_GROUP || is_mapped(groups, gid))

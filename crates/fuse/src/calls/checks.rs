@@ -43,6 +43,8 @@ impl Adapter {
             return self.fs.getattr(file).await.map(Learnt::All);
         }
         let is_second = self.visits.end(thread, inode.id);
+        // Anybody may have mounted an overlay, so then each request is looked at as closely as root's.
+        let uid = if self.overlays.is_met() { 0 } else { uid };
         // Whoever is shown a hot directory's times makes its owner confirm the changes that are on their way.
         let check = match self.fs.is_hot(file) && !self.interrupts.is_abandoned(request) {
             true => self.cache.kernel.check_by(thread, uid).await,

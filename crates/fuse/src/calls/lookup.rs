@@ -214,7 +214,11 @@ impl Adapter {
                 Err(Errno::NOENT) if self.is_exported() => {
                     let listed = Box::pin(self.as_listed(parent.file.id, &name.1, sender.thread())).await;
                     choice.has_left = true;
-                    Found { entry: listed.ok_or(Errno::NOENT)?, handle: None, doubts: None }
+                    Found {
+                        entry: listed.ok_or_else(|| self.absence_in(parent.file.id, sender.thread()))?,
+                        handle: None,
+                        doubts: None,
+                    }
                 }
                 found => found?,
             };

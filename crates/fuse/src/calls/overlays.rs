@@ -7,13 +7,15 @@
 //! So a walk that meets a removal or a rename on this node gets the inode that it has in hand, as on a local file system. The
 //! kernel only compares that answer with its dentry, so a wrong one gives nobody a file.
 //!
-//! An overlay also prepares its changes in a directory called `work`, of mode 0, with the capabilities of whoever has mounted it.
+//! An overlay also acts with the capabilities of whoever has mounted it, which `/proc` does not show. It does so in the caller's
+//! name in a directory called `work`, of mode 0, and elsewhere in the mounter's.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep};
+use allmend_fs::SetAttr;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 
@@ -22,7 +24,7 @@ use super::{Adapter, errno};
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::receipts::Receipt;
 use crate::kernel::Sight;
-use crate::protocol::abi::{NodeId, Opcode};
+use crate::protocol::abi::{NodeId, Opcode, XattrIn};
 use crate::protocol::request::Request;
 
 const LOOK_EVERY: Duration = Duration::from_millis(1);
@@ -35,6 +37,13 @@ pub struct Overlays {
     taken: RefCell<FxHashMap<Name, Taken>>,
     /// The threads whose requests are an overlay's own.
     borrowers: RefCell<FxHashSet<u32>>,
+}
+
+/// A change that can cost a file its set-ID bits.
+pub enum SetIdChange {
+    Owner,
+    Size,
+    Acl,
 }
 
 /// While this lasts, a thread has the capabilities of an overlay's mounter.
@@ -68,6 +77,10 @@ pub struct Taking<'a> {
 }
 
 impl Overlays {
+    pub fn is_met(&self) -> bool {
+        self.is_met.get()
+    }
+
     pub fn has_lent_to(&self, thread: u32) -> bool {
         self.borrowers.borrow().contains(&thread)
     }
@@ -91,23 +104,42 @@ impl Drop for Taking<'_> {
 }
 
 impl Adapter {
-    /// Whether `request` is about what may be an overlay's work directory, or a file in it.
+    /// Whether `request` may have more capabilities than its thread is seen to have.
     pub(super) fn may_be_overlays_own(&self, opcode: Opcode, request: &Request) -> bool {
         let name_of = |id| self.inode(id).ok()?.name();
         let is_closed = |id| self.inode(id).is_ok_and(|it| it.attributes.told().mode & 0o777 == 0);
         let is_work = |id| is_closed(id) && name_of(id).is_some_and(|(_, name)| name == "work");
+        use Opcode::*;
+        if matches!(opcode, Getxattr | Setxattr) {
+            self.overlays.note_attribute(request.rest().get(size_of::<XattrIn>()..).unwrap_or_default());
+        }
+        let may_copy_up = matches!(
+            opcode,
+            Open | Opendir
+                | Link
+                | Rename
+                | Rename2
+                | Unlink
+                | Rmdir
+                | Setattr
+                | Getxattr
+                | Setxattr
+                | Removexattr
+        );
+        if may_copy_up && self.overlays.is_met() && self.sender(request).is_weakened_root() {
+            return true;
+        }
         // Not only once one is met: an overlay may be older than this process.
         is_work(request.inode())
             || name_of(request.inode())
                 .is_some_and(|(parent, name)| name.starts_with(b"#") && is_work(parent))
-            || matches!(opcode, Opcode::Rename | Opcode::Rename2)
-                && request.peek().is_ok_and(|id| is_work(NodeId(id)))
+            || matches!(opcode, Rename | Rename2) && request.peek().is_ok_and(|id| is_work(NodeId(id)))
     }
 
     /// Fails if an overlay is linking a file whose bytes are still in its lower layer. It would demand one inode for both
     /// names (`ovl_verify_inode`), and call one of them stale for good.
     pub(super) async fn guard_overlays_link(&self, source: &Inode, thread: u32) -> Result<(), Errno> {
-        if !self.overlays.is_met.get() || !self.cache.kernel.is_in_overlay(thread).await {
+        if !self.overlays.is_met.get() || !self.cache.kernel.is_within(thread, "ovl_").await {
             return Ok(());
         }
         let names = self.fs.listxattr(source.file.id).await.map_err(errno)?;
@@ -115,9 +147,54 @@ impl Adapter {
         if names.iter().any(|name| is_mark(name)) { Err(Errno::XDEV) } else { Ok(()) }
     }
 
+    /// The mode that an overlay means `inode` to have after `change`. FUSE passes on nothing of that, and leaves the set-ID
+    /// bits to the node, which would go by the mounter's rights.
+    pub(super) async fn overlays_mode(&self, inode: &Inode, change: SetIdChange, thread: u32) -> Option<u32> {
+        let kernel = &*self.cache.kernel;
+        if inode.attributes.told().mode & (libc::S_ISUID | libc::S_ISGID) == 0
+            || !kernel.is_within(thread, "ovl_").await
+        {
+            return None;
+        }
+        let old = self.fs.permissions(inode.file.id).await.ok()?;
+        let unless_member = if kernel.keeps_set_id(thread, Some(old.gid)) { 0 } else { libc::S_ISGID };
+        let lost = match change {
+            _ if kernel.is_within(thread, "ovl_copy_up").await => 0,
+            SetIdChange::Owner => return None,
+            SetIdChange::Acl => unless_member,
+            SetIdChange::Size if kernel.keeps_set_id(thread, None) => 0,
+            SetIdChange::Size if old.mode & libc::S_IXGRP == 0 => libc::S_ISUID | unless_member,
+            SetIdChange::Size => libc::S_ISUID | libc::S_ISGID,
+        };
+        Some(old.mode & !libc::S_IFMT & !lost)
+    }
+
+    /// Must come before `thread` gives `inode` an ACL.
+    pub(super) async fn prepare_overlays_acl(&self, inode: &Inode, thread: u32) -> Result<(), Errno> {
+        let permissions = self.overlays_mode(inode, SetIdChange::Acl, thread).await;
+        if permissions.is_some() {
+            self.fs
+                .setattr(inode.file.id, SetAttr { permissions, ..Default::default() })
+                .await
+                .map_err(errno)?;
+        }
+        Ok(())
+    }
+
+    /// Must come after that, and before the reply. An overlay copies the mode from the kernel's inode (`ovl_copyattr`), where
+    /// FUSE would leave the old one.
+    pub(super) async fn finish_overlays_acl(&self, inode: &Inode, thread: u32) {
+        if self.cache.kernel.is_within(thread, "ovl_").await && let Ok(attr) = self.fs.getattr(inode.file.id).await
+        {
+            inode.attributes.replace(crate::cache::to_wire(&attr));
+            inode.attributes.unsettle();
+            self.cache.store_rights(inode).await;
+        }
+    }
+
     /// `None` unless `thread` is at work in an overlay.
     pub(super) async fn note_loan(&self, thread: u32) -> Option<Loan<'_>> {
-        let is_lent = self.cache.kernel.is_in_overlay(thread).await;
+        let is_lent = self.cache.kernel.is_within(thread, "ovl_").await;
         (is_lent && self.overlays.borrowers.borrow_mut().insert(thread)).then(|| Loan(&self.overlays, thread))
     }
 

@@ -4,6 +4,9 @@
 //! the directory. If a name has gone meanwhile it fails the whole listing. So until it reads on or closes, **that one thread
 //! still finds the names that it has just been shown.** Each was there during the client's request. The reply is that of a
 //! lookup which came just before the change: it has no timeout, so no other thread can use the dentry.
+//!
+//! A successor knows neither the thread nor the names. Until such a listing is closed, it tells Ganesha to try again where a
+//! name is absent, and the client then repeats its request.
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};
@@ -12,7 +15,12 @@ use allmend_env::Instant;
 use allmend_format::FileId;
 use allmend_fs::{Attr, Entry};
 
+use rustix::io::Errno;
+
 use super::Adapter;
+
+/// Stands for the thread of a listing that has begun under an earlier process.
+const UNKNOWN: u32 = u32::MAX;
 
 /// The directories that are open by their handles, each with its thread. That opens those within to see their attributes.
 #[derive(Default)]
@@ -26,6 +34,18 @@ pub struct ServedListing {
 }
 
 impl ServedListings {
+    fn begin(&self, dir: FileId, thread: u32) -> Rc<ServedListing> {
+        let (listing, mut all) =
+            (Rc::new(ServedListing { dir, names: RefCell::default() }), self.0.borrow_mut());
+        all.retain(|(_, listing)| listing.strong_count() > 0);
+        all.push((thread, Rc::downgrade(&listing)));
+        listing
+    }
+
+    pub fn inherit(&self, dir: FileId) -> Rc<ServedListing> {
+        self.begin(dir, UNKNOWN)
+    }
+
     /// The file that `thread` has just been shown, in a directory and under a name that are `wanted`.
     fn find(&self, thread: u32, wanted: impl Fn(FileId, &[u8], FileId) -> bool) -> Option<FileId> {
         self.of(thread).iter().find_map(|listing| {
@@ -66,11 +86,15 @@ impl Adapter {
         if !self.is_exported() || !self.cache.kernel.is_opening_handle(thread).await {
             return None;
         }
-        let (listing, mut all) =
-            (Rc::new(ServedListing { dir, names: RefCell::default() }), self.served_listings.0.borrow_mut());
-        all.retain(|(_, listing)| listing.strong_count() > 0);
-        all.push((thread, Rc::downgrade(&listing)));
-        Some(listing)
+        Some(self.served_listings.begin(dir, thread))
+    }
+
+    /// What to tell `thread` of a name that is not in `dir`, and that it is not known to have been shown.
+    pub(super) fn absence_in(&self, dir: FileId, thread: u32) -> Errno {
+        let may_be_shown =
+            self.served_listings.of(UNKNOWN).iter().any(|it| it.dir == dir) && self.is_ganesha(thread);
+        // After `EAGAIN` Ganesha would repeat this lookup itself, for ever.
+        if may_be_shown { Errno::BUSY } else { Errno::NOENT }
     }
 
     /// What `name` was in `dir`, where it is no longer, if `thread` is serving a listing that has shown it.

@@ -1,13 +1,15 @@
 //! What a file server gets wrong, and an exported mount makes up for. See `docs/workstations.md`.
 //!
-//! - Ganesha truncates and links as root. So no truncate keeps set-ID bits, and root links no file that has them.
+//! - Ganesha truncates and links as root. So no truncate keeps set-ID bits, root links no file that has them, and
+//!   Ganesha links only what every writer of the new directory could.
 //! - Ganesha syncs for all its clients through one descriptor. So a sync that has failed goes on failing for that process.
 //! - Samba removes or renames an open file by the name that it remembers. That is refused if another file has the name now.
 
 use std::cell::RefCell;
+use std::collections::VecDeque;
 use std::rc::{Rc, Weak};
 
-use allmend_fs::FileId;
+use allmend_fs::{FileId, Permissions};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
@@ -16,8 +18,12 @@ use crate::cache::inodes::{Inode, Name};
 use crate::protocol::abi::NodeId;
 use crate::protocol::request::Request;
 
+const MADE_MAX: usize = 1024;
+
 #[derive(Default)]
 pub struct Servers {
+    /// The files that were last made here. Their makers link them to publish them, or to take a lock.
+    made: RefCell<VecDeque<FileId>>,
     /// The processes whose sync of a file has failed, since it was last emptied.
     failed_syncs: RefCell<FxHashMap<FileId, Vec<Option<u32>>>>,
     /// What each process of Samba has opened under a name.
@@ -36,13 +42,43 @@ fn if_open(inode: &Weak<Inode>) -> Option<Rc<Inode>> {
     inode.upgrade().filter(|inode| inode.opens.get() > 0)
 }
 
+/// Whether each user who may write to `dir` is root, owns `file`, or may read and write it.
+fn may_every_writer_link(dir: &Permissions, file: &Permissions) -> bool {
+    let allows =
+        |bits| file.mode & libc::S_IFMT == libc::S_IFREG && file.acl.is_none() && file.mode & bits == bits;
+    let is_teams = dir.acl.is_none() && dir.gid == file.gid && allows(0o060);
+    let is_owners = [0, file.uid].contains(&dir.uid) && dir.mode & 0o002 == 0;
+    allows(0o066) || is_owners && (dir.mode & 0o020 == 0 || is_teams)
+}
+
 impl Adapter {
-    /// Fails if root is linking a set-ID program, perhaps for a client who wants to keep it past its repair.
+    /// Fails if root may be making a link for a client who has no right to it (`may_linkat`).
     pub(super) async fn guard_served_link(&self, request: &Request) -> Result<(), Errno> {
         let source = self.inode(NodeId(request.peek()?))?;
-        let mode = self.fs.permissions(source.file.id).await.map_err(errno)?.mode;
+        let file = self.fs.permissions(source.file.id).await.map_err(errno)?;
+        let mode = file.mode;
         let is_set_id = mode & libc::S_ISUID != 0 || mode & libc::S_ISGID != 0 && mode & libc::S_IXGRP != 0;
-        if is_set_id && request.header.uid == 0 { Err(Errno::PERM) } else { Ok(()) }
+        if is_set_id && request.header.uid == 0 {
+            return Err(Errno::PERM);
+        }
+        if !self.is_ganesha(request.header.thread) || self.servers.made.borrow().contains(&source.file.id) {
+            return Ok(());
+        }
+        let dir = self.fs.permissions(self.inode(request.inode())?.file.id).await.map_err(errno)?;
+        if may_every_writer_link(&dir, &file) { Ok(()) } else { Err(Errno::PERM) }
+    }
+
+    pub(super) fn is_ganesha(&self, thread: u32) -> bool {
+        let program_of = |thread| self.cache.kernel.program_of(thread);
+        program_of(thread).and_then(|it| program_of(it.process)).is_some_and(|it| it.name == "ganesha.nfsd")
+    }
+
+    pub(super) fn note_served_creation(&self, file: FileId) {
+        if self.is_exported() {
+            let mut made = self.servers.made.borrow_mut();
+            made.push_front(file);
+            made.truncate(MADE_MAX);
+        }
     }
 
     /// What to say to a sync of `file` by `thread`, which has had this `answer`.

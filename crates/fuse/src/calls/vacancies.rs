@@ -107,8 +107,11 @@ impl Adapter {
                     && (visit.is_at_target || self.fs.was_last_absent(file, &name.1))
             }
             (Check::OfCreate, None) if visit.is_second => self.is_new_name(file, name, request).await,
-            // With another link it could be its own target, and the kernel must then move nothing.
-            (Check::OfRename, Some((last, Outcome::File { links: 1 }))) if last != name.1 => {
+            // With another link it could be its own target, and the kernel must then move nothing. A security module
+            // must see the target, to be asked for the right to remove it.
+            (Check::OfRename, Some((last, Outcome::File { links: 1 })))
+                if last != name.1 && !self.cache.kernel.has_security_labels() =>
+            {
                 self.visits.0.borrow_mut().entry(thread).and_modify(|visit| visit.is_at_target = true);
                 Box::pin(self.is_unknown_target(file, name)).await
             }

@@ -68,6 +68,7 @@ pub mod feature {
     pub const INIT_EXT: u64 = 1 << 30;
     pub const HAS_EXPIRE_ONLY: u64 = 1 << 35;
     pub const DIRECT_IO_ALLOW_MMAP: u64 = 1 << 36;
+    pub const REQUEST_TIMEOUT: u64 = 1 << 42;
     pub const HAS_SYNCFS: u64 = 1 << 44;
 }
 
@@ -126,7 +127,7 @@ layouts! {
     InitOut {
         major: u32, minor: u32, max_readahead: u32, flags: u32, max_background: u16,
         congestion_threshold: u16, max_write: u32, time_granularity_ns: u32, max_pages: u16,
-        map_alignment: u16, flags_high: u32, _stack_depth: u32, _request_timeout_seconds: u16,
+        map_alignment: u16, flags_high: u32, _stack_depth: u32, request_timeout_seconds: u16,
         _unused: [u16; 11],
     }
     Attr {

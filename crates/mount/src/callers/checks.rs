@@ -71,9 +71,10 @@ pub fn is_revalidating_overlay(thread: u32) -> bool {
         && (sleeps_in(thread, b"ovl_revalidate_real") || sleeps_in(thread, b"ovl_dentry_revalidate_common"))
 }
 
-/// See [`Kernel::is_in_overlay`](allmend_fuse::Kernel::is_in_overlay).
-pub fn is_in_overlay(thread: u32) -> bool {
-    bare_registers(thread).is_some() && sleeps_in_any(thread, |function| function.starts_with(b"ovl_"))
+/// See [`Kernel::is_within`](allmend_fuse::Kernel::is_within).
+pub fn is_within(thread: u32, start: &str) -> bool {
+    bare_registers(thread).is_some()
+        && sleeps_in_any(thread, |function| function.starts_with(start.as_bytes()))
 }
 
 /// Only the thread's stack shows how far a `stat` has come. To read that takes `CAP_SYS_ADMIN` on the host, and longer than

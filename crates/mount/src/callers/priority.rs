@@ -5,6 +5,7 @@
 
 #![allow(unsafe_code)]
 
+use std::sync::atomic::{AtomicI32, Ordering::SeqCst};
 use std::time::Duration;
 
 use rustix::process::{Pid, getpriority_process, setpriority_process};
@@ -28,9 +29,41 @@ pub struct Loan {
     leader: (Pid, i32),
 }
 
+/// The loans that are out, for a watchdog to end if its node is killed. A vacant place has the thread 0.
+pub struct Loans([[AtomicI32; 5]; 1024]);
+
+impl Loans {
+    /// Makes a loan, and says in which place it is noted.
+    pub fn lend(&self, thread: u32) -> Option<(Loan, usize)> {
+        let place = self.0.iter().position(|[.., thread]| thread.load(SeqCst) == 0)?;
+        let note = |loan: &Loan| {
+            let words =
+                [loan.nice, loan.policy, loan.leader.0.as_raw_pid(), loan.leader.1, loan.thread.as_raw_pid()];
+            self.0[place].iter().zip(words).for_each(|(noted, word)| noted.store(word, SeqCst));
+        };
+        Some((Loan::to(thread, note)?, place))
+    }
+
+    pub fn end(&self, (loan, place): (Loan, usize)) {
+        drop(loan);
+        let [.., thread] = &self.0[place];
+        thread.store(0, SeqCst);
+    }
+
+    /// It makes only plain system calls.
+    pub fn end_all(&self) {
+        for (place, words) in self.0.iter().enumerate() {
+            let [nice, policy, leader, leaders_nice, thread] = words.each_ref().map(|it| it.load(SeqCst));
+            if let Some((thread, leader)) = Pid::from_raw(thread).zip(Pid::from_raw(leader)) {
+                self.end((Loan { thread, nice, policy, leader: (leader, leaders_nice) }, place));
+            }
+        }
+    }
+}
+
 impl Loan {
-    /// `None` if `thread` needs none, or the node lacks `CAP_SYS_NICE`.
-    pub fn to(thread: u32) -> Option<Self> {
+    /// `None` if `thread` needs none, or the node lacks `CAP_SYS_NICE`. It calls `note` before it changes anything.
+    fn to(thread: u32, note: impl FnOnce(&Self)) -> Option<Self> {
         let thread = Pid::from_raw(thread as i32)?;
         let (nice, policy) = (getpriority_process(Some(thread)).ok()?, policy_of(thread));
         let ordinary = [libc::SCHED_OTHER, libc::SCHED_BATCH, libc::SCHED_IDLE];
@@ -46,10 +79,12 @@ impl Loan {
         // Without the capability the policy could be set, but not put back. So that is tried on the node's own thread.
         let own = getpriority_process(None).ok()?;
         setpriority_process(None, NICE).and_then(|()| setpriority_process(None, own)).ok()?;
+        let loan = Self { thread, nice, policy, leader };
+        note(&loan);
         // In this order, or a child could inherit the loan.
         set_policy(thread, POLICY);
-        let loan = Self { thread, nice, policy, leader };
-        setpriority_process(Some(thread), NICE).ok().map(|()| loan)
+        _ = setpriority_process(Some(thread), NICE);
+        Some(loan)
     }
 }
 
@@ -96,7 +131,8 @@ mod tests {
         setpriority_process(Some(thread), 19).unwrap();
         set_policy(thread, libc::SCHED_IDLE);
         let before = look();
-        let during = Loan::to(sleeper.id()).map(|_loan| (look(), Loan::to(sleeper.id()).is_some()));
+        let during =
+            Loan::to(sleeper.id(), |_| {}).map(|_loan| (look(), Loan::to(sleeper.id(), |_| {}).is_some()));
         let after = look();
         sleeper.kill().unwrap();
         sleeper.wait().unwrap();
@@ -105,6 +141,19 @@ mod tests {
             Some(during) => assert_eq!(during, ((POLICY, NICE), false)),
             None => allmend_env::skipped("the loan, which takes CAP_SYS_NICE"),
         }
+    }
+
+    #[test]
+    fn a_loan_whose_lender_has_gone_is_ended_by_its_note() {
+        let mut sleeper = Command::new("sleep").arg("600").spawn().unwrap();
+        let (thread, loans) = (Pid::from_child(&sleeper), Loans(std::array::from_fn(|_| Default::default())));
+        let look = || (policy_of(thread), getpriority_process(Some(thread)).unwrap());
+        let (before, _lost) = (look(), std::mem::ManuallyDrop::new(loans.lend(sleeper.id())));
+        loans.end_all();
+        let after = look();
+        sleeper.kill().unwrap();
+        sleeper.wait().unwrap();
+        assert_eq!(after, before);
     }
 
     /// The nice value that a program has in the end, if a thread of it `acts` during a loan.
@@ -119,7 +168,7 @@ mod tests {
             python.args(["-c", &script]).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
         let mut lines = BufReader::new(job.stdout.take().unwrap()).lines();
         let mut next_thread = || lines.next().unwrap().unwrap().parse::<u32>().unwrap();
-        let loan = Loan::to(next_thread());
+        let loan = Loan::to(next_thread(), |_| {});
         job.stdin.as_ref().unwrap().write_all(b"\n").unwrap();
         let thread = Pid::from_raw(next_thread() as i32);
         let nice = loan.map(drop).map(|()| getpriority_process(thread).unwrap());

@@ -97,6 +97,15 @@ fn parse_status(status: &[u8], uid: u32, gid: u32) -> Option<Credentials> {
     Some(Credentials { groups: numbers(status, "Groups:")?, capabilities, mapped_ids: None })
 }
 
+/// See [`Kernel::keeps_set_id`](allmend_fuse::Kernel::keeps_set_id).
+pub fn keeps_set_id(thread: u32, group: Option<u32>) -> Option<bool> {
+    let status = read(thread, "status")?;
+    let (uid, gid) = (*numbers(&status, "Uid:")?.last()?, *numbers(&status, "Gid:")?.last()?);
+    let own = parse_status(&status, uid, gid)?;
+    let is_capable = own.capabilities & rustix::thread::CapabilitySet::FSETID.bits() != 0;
+    Some(is_capable || group.is_some_and(|group| group == gid || own.groups.contains(&group)))
+}
+
 /// The ids outside that a `uid_map` or a `gid_map` covers.
 fn parse_map(map: &[u8]) -> Vec<Range<u64>> {
     let range = |line: &str| {

@@ -46,6 +46,7 @@ const LISTS: usize = 5;
 
 /// What the watchdog reads.
 pub struct Notices {
+    pub loans: crate::callers::priority::Loans,
     lease_end_nanos: AtomicU64,
     has_many_pages: AtomicBool,
     last_request: AtomicU64,

@@ -41,7 +41,7 @@ use rustix::io::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::callers::checks::{self, Glances};
-use crate::callers::priority::{LOAN, Loan};
+use crate::callers::priority::LOAN;
 use crate::callers::procfs::{self, Procfs};
 use crate::callers::{purposes, syscall, writers};
 use crate::device::board::{Board, List};
@@ -213,8 +213,9 @@ impl Kernel for Device {
     }
 
     fn lend_priority(&self, thread: u32) {
-        if let Some(loan) = Loan::to(thread) {
-            allmend_env::spawn(allmend_env::sleep(LOAN).map(|()| drop(loan)));
+        let board = self.board.clone();
+        if let Some(loan) = board.notices().loans.lend(thread) {
+            allmend_env::spawn(allmend_env::sleep(LOAN).map(move |()| board.notices().loans.end(loan)));
         }
     }
 
@@ -345,8 +346,20 @@ impl Kernel for Device {
         self.own_calls.note_probe(thread, ino);
     }
 
-    fn is_in_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || checks::is_in_overlay(thread)).map(Result::unwrap_or_default).boxed_local()
+    fn times_requests_out(&self) -> bool {
+        crate::request_timeout_setting().is_some()
+    }
+
+    fn keeps_set_id(&self, thread: u32, group: Option<u32>) -> bool {
+        procfs::keeps_set_id(thread, group) == Some(true)
+    }
+
+    fn has_security_labels(&self) -> bool {
+        ["/sys/fs/selinux/enforce", "/sys/fs/smackfs/load"].iter().any(|it| std::path::Path::new(it).exists())
+    }
+
+    fn is_within(&self, thread: u32, start: &'static str) -> LocalBoxFuture<'static, bool> {
+        spawn_blocking(move || checks::is_within(thread, start)).map(Result::unwrap_or_default).boxed_local()
     }
 
     fn is_revalidating_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool> {

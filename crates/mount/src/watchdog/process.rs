@@ -95,6 +95,7 @@ impl Watch<'_> {
         });
         self.punctuality.note_lease(self.notices.lease_end());
         self.notices.end_lease();
+        self.notices.loans.end_all();
         if let Some(relief) = self.relief.filter(|_| was_killed) {
             self.lost_at.set(Some(now()));
             let is_relieved = self.watch_lease(|pause| {

@@ -29,6 +29,8 @@ const LOCKER: usize = 6;
 /// The file's `mtime` when it was opened.
 const MODIFIED: usize = 7;
 
+/// A directory has no other flags. An NFS server has opened this one for a listing.
+pub(super) const IS_SERVED: u32 = libc::O_PATH as u32;
 const IS_UNNAMED: u64 = 1 << 32;
 const HAS_LOCKS: u64 = 1 << 33;
 /// Its locks are lost, and every call through it fails.
@@ -234,6 +236,9 @@ impl Adapter {
                 open.flags.into(),
                 u64::from(open.handle.earlier_losses()) << 32 | u64::from(open.handle.losses_seen()),
             ),
+            Err(_) if self.handles.directory(opened).is_ok_and(|it| it.served.get().is_some()) => {
+                (IS_SERVED.into(), 0)
+            }
             Err(_) => (0, 0),
         };
         let flags = flags | if opcode == Opcode::Tmpfile { IS_UNNAMED } else { 0 };

@@ -218,7 +218,11 @@ impl Adapter {
             let (number, flags) = (descriptor.handle(), descriptor.flags());
             if inode.file.id.is_directory() {
                 self.handles.as_number(number, || self.handles.add_directory(inode));
-                self.keep_while_open(&self.handles.directory(number).expect("it was added"), inode.file.id);
+                let open = self.handles.directory(number).expect("it was added");
+                self.keep_while_open(&open, inode.file.id);
+                if flags == super::descriptors::IS_SERVED {
+                    _ = open.served.set(self.served_listings.inherit(inode.file.id));
+                }
                 continue;
             }
             let (rights, losses) =
