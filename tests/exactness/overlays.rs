@@ -147,7 +147,7 @@ fn an_acl_that_is_set_in_an_overlay_binds_at_once() {
     let said = farm.shell(
         "mkdir ../{lower,merged} 0/{upper,work}
         mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=off
-        (cd ../merged; mkdir dir; echo secret | tee dir/file >file; setfacl -m u:1001:r,o::- file dir
+        (cd ../merged; mkdir dir; echo secret | tee dir/file >file; chmod 705 file dir; setfacl -m u:1001:r,o::- file dir
         setpriv --reuid 1000 --regid 1000 --clear-groups cat file dir/file || true); umount ../merged",
     );
     assert!(!said.contains("secret"), "{said}");

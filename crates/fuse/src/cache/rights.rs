@@ -266,6 +266,13 @@ impl Cache {
         on_their_way.borrow_mut().take_if(|last| Rc::ptr_eq(last, &receipt));
     }
 
+    /// Gives the mode in `attr` to `inode`.
+    pub async fn bring_mode(&self, inode: &Inode, attr: &Attr) {
+        inode.attributes.replace(to_wire(attr));
+        inode.attributes.unsettle();
+        self.store_rights(inode).await;
+    }
+
     /// Gives the owner in `attr` to the `chosen` among a file's open inodes, or all of a directory's. The kernel asks for none before a change
     /// through a descriptor. Nor does it ask whether a directory is still sticky.
     pub async fn bring_owner(&self, file: &File, attr: &Attr, is_chosen: impl Fn(&Inode) -> bool) {

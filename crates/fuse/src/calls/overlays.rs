@@ -184,11 +184,10 @@ impl Adapter {
     /// Must come after that, and before the reply. An overlay copies the mode from the kernel's inode (`ovl_copyattr`), where
     /// FUSE would leave the old one.
     pub(super) async fn finish_overlays_acl(&self, inode: &Inode, thread: u32) {
-        if self.cache.kernel.is_within(thread, "ovl_").await && let Ok(attr) = self.fs.getattr(inode.file.id).await
+        if self.cache.kernel.is_within(thread, "ovl_").await
+            && let Ok(attr) = self.fs.getattr(inode.file.id).await
         {
-            inode.attributes.replace(crate::cache::to_wire(&attr));
-            inode.attributes.unsettle();
-            self.cache.store_rights(inode).await;
+            self.cache.bring_mode(inode, &attr).await;
         }
     }
 
