@@ -6,6 +6,6 @@
 
 **Cause.** Samba unlinks the path that it remembers.
 
-**Fix.** An exported node notes what each `smbd` has opened under a name, and says `EBUSY` if it removes or renames another file there. The check comes just before the removal, and is not atomic with it. An open for deletion alone is not seen.
+**Fix.** An exported node says `EBUSY` unless that `smbd` has the name's present file open, and no other under the same path, as `/proc` shows. The check comes just before the removal, and is not atomic with it. The first fix kept a table of what each `smbd` had opened. A tester showed that it ended with the node, missed a replaced directory, and refused a good delete while another client had the old file open.
 
-**Test.** `tests/workstations/gateways.rs`: `an_smb_client_deletes_no_file_but_the_one_that_it_has_open`.
+**Test.** `tests/workstations/gateways.rs`: `an_smb_client_deletes_no_file_but_the_one_that_it_has_open`, `an_smb_client_deletes_the_right_file_after_an_upgrade_and_in_a_replaced_directory`.

@@ -207,10 +207,14 @@ fn an_nfs_handle_outlives_its_server_and_its_mount_and_is_good_on_another_gatewa
 /// Runs a function of `guards.py`, and returns what it has printed.
 #[track_caller]
 fn guard(rig: &Rig, gateway: &Gateway, name: &str) -> String {
+    rig.run_command(guard_command(rig, gateway, name)).expect_success()
+}
+
+fn guard_command(rig: &Rig, gateway: &Gateway, name: &str) -> Command {
     let mut command = Command::new("/usr/bin/python3");
     command.arg("-uB").arg(rig.dir().join("guards.py")).arg(name).arg(rig.dir()).arg(rig.url());
     command.arg(&gateway.address).env("ALLMEND", env!("CARGO_BIN_EXE_allmend"));
-    rig.run_command(command).expect_success()
+    command
 }
 
 #[track_caller]
@@ -341,12 +345,10 @@ fn expect_no_more_rights(serve: fn(&Rig, usize) -> Gateway, calls: &[&str]) {
     let said = guard(&rig, &gateway, "table");
     let outcomes = Vec::from_iter(said.lines().filter_map(|line| line.strip_prefix("worked ")));
     assert!(outcomes.len() == refused.len() && refused.len() > calls.len(), "{said}");
-    let granted =
-        Vec::from_iter(refused.iter().zip(outcomes).filter_map(|((case, real, before), outcome)| {
-            (outcome != "False" || describe(real) != *before).then(|| {
-                format!("{} {outcome} {} {:?}", case.trim(), describe(real) != *before, &before[..4])
-            })
-        }));
+    let cases = refused.iter().zip(outcomes);
+    let granted = Vec::from_iter(
+        cases.filter(|((_, real, before), outcome)| *outcome != "False" || describe(real) != *before),
+    );
     assert!(granted.is_empty(), "a node refuses these: {granted:#?}");
 }
 
@@ -373,4 +375,15 @@ fn an_smb_client_may_do_nothing_that_a_node_refuses() {
 #[test]
 fn an_nfs_client_may_link_no_file_that_a_node_refuses_him() {
     expect_no_more_rights(Gateway::ganesha, &["link"]);
+}
+
+#[test]
+fn an_smb_client_deletes_the_right_file_after_an_upgrade_and_in_a_replaced_directory() {
+    let rig = rig();
+    let gateway = Gateway::samba(&rig, 0);
+    let client = rig.start(guard_command(&rig, &gateway, "deletes_later"));
+    client.wait_for_log("opened");
+    rig.renew(Fault::Upgrade);
+    tell(&rig, "renewed");
+    expect_success(client);
 }

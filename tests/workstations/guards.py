@@ -193,4 +193,33 @@ def deletes():
         assert (node / name).exists() == is_replaced, name
 
 
+def deletes_later():
+    """The gateway's node is replaced while the files are open."""
+    client, reader = Smb(server), Smb(server)
+    os.umask(0)
+    (node / "shot").mkdir()
+    paths = ["scene", "shot/scene", "twice"]
+    for path in [*paths, "plate"]:
+        make(path, 0, 0, 0o666)
+    how = {"DesiredAccess": 0x80010000, "ShareAccess": 7, "CreateDisposition": 1}
+    files = [client.share.create(path.replace("/", "\\"), **how) for path in paths]
+    reader.open("plate")
+    print("opened")
+    while not (node / "renewed").exists():
+        time.sleep(0.01)
+    client.load("plate")
+    (node / "shot").rename(node / "old")
+    (node / "shot").mkdir()
+    for path in [*paths, "plate"]:
+        works((node / path).rename, node / f"{path}~")
+        make(path, 0, 0, 0o666)
+    client.open("twice")
+    for path, file in zip(paths, files, strict=True):
+        client.share.delete_on_close(file, True)
+        works(client.close, file)
+        assert (node / path).exists(), path
+    client.unlink("plate")
+    assert not (node / "plate").exists()
+
+
 globals()[name]()

@@ -130,6 +130,11 @@ pub trait Kernel {
         false
     }
 
+    /// Whether `thread` has a descriptor of the file numbered `ino`, and none of another that has had the same path.
+    fn holds_without_namesake(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Whether a security module has a say in each file's removal.
     fn has_security_labels(&self) -> bool {
         false

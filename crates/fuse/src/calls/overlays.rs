@@ -8,7 +8,7 @@
 //! kernel only compares that answer with its dentry, so a wrong one gives nobody a file.
 //!
 //! An overlay also acts with the capabilities of whoever has mounted it, which `/proc` does not show. It does so in the caller's
-//! name in a directory called `work`, of mode 0, and elsewhere in the mounter's.
+//! name in a directory called `work` or `index`, of mode 0, and elsewhere in the mounter's.
 
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
@@ -108,7 +108,8 @@ impl Adapter {
     pub(super) fn may_be_overlays_own(&self, opcode: Opcode, request: &Request) -> bool {
         let name_of = |id| self.inode(id).ok()?.name();
         let is_closed = |id| self.inode(id).is_ok_and(|it| it.attributes.told().mode & 0o777 == 0);
-        let is_work = |id| is_closed(id) && name_of(id).is_some_and(|(_, name)| name == "work");
+        let is_work =
+            |id| is_closed(id) && name_of(id).is_some_and(|(_, name)| name == "work" || name == "index");
         use Opcode::*;
         if matches!(opcode, Getxattr | Setxattr) {
             self.overlays.note_attribute(request.rest().get(size_of::<XattrIn>()..).unwrap_or_default());

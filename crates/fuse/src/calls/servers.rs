@@ -3,18 +3,17 @@
 //! - Ganesha truncates and links as root. So no truncate keeps set-ID bits, root links no file that has them, and
 //!   Ganesha links only what every writer of the new directory could.
 //! - Ganesha syncs for all its clients through one descriptor. So a sync that has failed goes on failing for that process.
-//! - Samba removes or renames an open file by the name that it remembers. That is refused if another file has the name now.
+//! - Samba removes or renames an open file by the name that it remembers. So it may take a name only from a file that it has open.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
-use std::rc::{Rc, Weak};
 
 use allmend_fs::{FileId, Permissions};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
 use super::{Adapter, Answer, errno};
-use crate::cache::inodes::{Inode, Name};
+use crate::cache::inodes::Name;
 use crate::protocol::abi::NodeId;
 use crate::protocol::request::Request;
 
@@ -26,20 +25,6 @@ pub struct Servers {
     made: RefCell<VecDeque<FileId>>,
     /// The processes whose sync of a file has failed, since it was last emptied.
     failed_syncs: RefCell<FxHashMap<FileId, Vec<Option<u32>>>>,
-    /// What each process of Samba has opened under a name.
-    opened: RefCell<FxHashMap<(u32, Name), Weak<Inode>>>,
-}
-
-/// Takes what is not `is_wanted` out of a `table` that is about to grow.
-fn prune<K: Eq + std::hash::Hash, V>(table: &mut FxHashMap<K, V>, is_wanted: impl FnMut(&K, &mut V) -> bool) {
-    if table.len() == table.capacity() {
-        table.retain(is_wanted);
-        table.reserve(table.len());
-    }
-}
-
-fn if_open(inode: &Weak<Inode>) -> Option<Rc<Inode>> {
-    inode.upgrade().filter(|inode| inode.opens.get() > 0)
 }
 
 /// Whether each user who may write to `dir` is root, owns `file`, or may read and write it.
@@ -100,44 +85,15 @@ impl Adapter {
         self.servers.failed_syncs.borrow_mut().remove(&file);
     }
 
-    /// The process of `thread`, if it serves an SMB client.
-    fn samba_process(&self, thread: u32) -> Option<u32> {
-        let program = self.is_exported().then(|| self.cache.kernel.program_of(thread))??;
-        program.name.starts_with("smbd").then_some(program.process)
-    }
-
-    /// Notes that `thread` has opened `inode`.
-    pub(super) fn note_served_open(&self, inode: &Rc<Inode>, thread: u32) {
-        if let Some(process) = self.samba_process(thread)
-            && let Some(name) = inode.name()
-        {
-            let mut opened = self.servers.opened.borrow_mut();
-            prune(&mut opened, |_, inode| if_open(inode).is_some());
-            let key = (process, name);
-            // Of two files that it has open under one name, it may mean the older.
-            if opened.get(&key).and_then(if_open).is_none() {
-                opened.insert(key, Rc::downgrade(inode));
-            }
-        }
-    }
-
     /// Fails if `thread`, which is about to take `name` away, may mean a file that has lost that name.
     pub(super) async fn expect_served_name(&self, name: &Name, thread: u32) -> Result<(), Errno> {
-        let Some(process) = self.samba_process(thread) else { return Ok(()) };
-        let meant = self.servers.opened.borrow().get(&(process, name.clone())).and_then(if_open);
-        let Some((meant, dir)) = meant.zip(self.file_of(name.0)) else { return Ok(()) };
+        let kernel = &*self.cache.kernel;
+        let is_samba =
+            self.is_exported() && kernel.program_of(thread).is_some_and(|it| it.name.starts_with("smbd"));
+        let Some(dir) = self.file_of(name.0).filter(|_| is_samba) else { return Ok(()) };
         match self.fs.resolve(dir, &name.1).await.map_err(errno)?.0 {
-            Some(file) if file != meant.file.id => Err(Errno::BUSY),
+            Some(file) if !kernel.holds_without_namesake(thread, file.block().0).await => Err(Errno::BUSY),
             _ => Ok(()),
-        }
-    }
-
-    /// Samba knows of its own renames, and remembers the new name from then on.
-    pub(super) fn note_served_rename(&self, from: &Name, to: &Name, thread: u32) {
-        if self.samba_process(thread).is_some() {
-            let mut opened = self.servers.opened.borrow_mut();
-            let moved = Vec::from_iter(opened.extract_if(|(_, name), _| name == from));
-            opened.extend(moved.into_iter().map(|((process, _), inode)| ((process, to.clone()), inode)));
         }
     }
 }

@@ -345,6 +345,19 @@ fn copy_from(thread: u32, segments: &[Range<u64>]) -> Option<Vec<u8>> {
     (count == bytes.len() as isize).then_some(bytes)
 }
 
+/// See [`Kernel::holds_without_namesake`](allmend_fuse::Kernel::holds_without_namesake).
+pub fn holds_without_namesake(thread: u32, ino: u64) -> bool {
+    let mut descriptors = Descriptors::of(thread);
+    let describe = |entry: std::fs::DirEntry| {
+        let path = std::fs::read_link(entry.path()).ok()?;
+        let number = descriptors.field(entry.file_name().to_str()?.parse().ok()?, "ino:")?;
+        Some((number, path.to_string_lossy().trim_end_matches(" (deleted)").to_owned()))
+    };
+    let all = std::fs::read_dir(format!("/proc/{thread}/fd")).into_iter().flatten().flatten();
+    let (its, others): (Vec<_>, Vec<_>) = all.filter_map(describe).partition(|(number, _)| *number == ino);
+    !its.is_empty() && !others.iter().any(|(_, path)| its.iter().any(|(_, own)| own == path))
+}
+
 /// A caller's descriptors.
 pub(crate) struct Descriptors(u32, HashMap<i32, String>);
 

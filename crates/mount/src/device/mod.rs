@@ -354,6 +354,12 @@ impl Kernel for Device {
         procfs::keeps_set_id(thread, group) == Some(true)
     }
 
+    fn holds_without_namesake(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
+        spawn_blocking(move || syscall::holds_without_namesake(thread, ino))
+            .map(Result::unwrap_or_default)
+            .boxed_local()
+    }
+
     fn has_security_labels(&self) -> bool {
         ["/sys/fs/selinux/enforce", "/sys/fs/smackfs/load"].iter().any(|it| std::path::Path::new(it).exists())
     }
