@@ -82,7 +82,9 @@ Half a record after 24 kills of 40 was worse than the two bugs, which need a buf
 
 To gather the pieces was not built: after a crash, a call with `O_SYNC` would count bytes that are nowhere.
 
-Left: if a program unmaps its buffer during the call, the file has more of that buffer than the call has counted. So it may after a crash of the node. An inherited descriptor goes piece by piece until it sends a request that must be a call's last.
+Left: if a program unmaps its buffer during the call, the file has more of that buffer than the call has counted. So it may after a crash of the node. An inherited descriptor's first call goes piece by piece.
+
+At first only a shorter last piece ended that doubt. Calls of 1,024 equal segments have none, and kills after a takeover tore 10 logs of 12. Now the thread's count of finished writes (`syscw`) tells one call from the next.
 
 `an_append_of_many_segments_is_not_torn_by_another_nodes` demands all 600 bytes again. `a_killed_caller_leaves_no_half_…` and `a_killed_node_leaves_no_half_…` are beside it. Nothing tests the bar after a crash.
 

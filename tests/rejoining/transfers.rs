@@ -41,3 +41,20 @@ fn a_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly() {
     drop((source, mapping, target));
     rig.finish();
 }
+
+#[test]
+fn a_kill_leaves_no_half_of_an_append_through_a_descriptor_from_before_an_upgrade() {
+    let rig = Rig::new(&[]);
+    let job = rig.job(
+        "fd = os.open('log', os.O_WRONLY | os.O_CREAT | os.O_APPEND); pause()
+def append(): return os.writev(fd, [b'a'] * 1024)
+append(); append()
+for round in range(20):
+    pid = child(lambda: all(iter(append, 0))); time.sleep(0.05 + round / 3000); os.kill(pid, 9); ending(pid)
+    if os.fstat(fd).st_size % 1024: break
+say(os.fstat(fd).st_size % 1024 == 0)",
+    );
+    rig.upgrade();
+    job.expect(&["True"]);
+    rig.finish();
+}

@@ -533,12 +533,14 @@ pub struct WriteCall {
     pub whole: Option<Bytes>,
     /// False if this is seen to be no earlier request than the last of such a call.
     pub may_go_on: bool,
+    /// Tells a call of several requests from every other: its thread, and how many writes that has finished.
+    pub serial: Option<(u32, u64)>,
 }
 
 impl WriteCall {
     /// One of which only the `place` is known.
     pub fn at(place: Place) -> Self {
-        Self { place, bytes_to_come: 0, whole: None, may_go_on: true }
+        Self { place, bytes_to_come: 0, whole: None, may_go_on: true, serial: None }
     }
 }
 

@@ -64,11 +64,6 @@ impl Append {
         self.whole.as_ref().is_some_and(|it| it[self.written.get() as usize..].starts_with(&piece.data))
     }
 
-    /// Whether `piece` has completed it, and could not be the first of another call like it.
-    pub fn ends_unlike_its_start(&self, piece: &Write) -> bool {
-        self.written.get() == self.length && piece.data.len() != self.first.data.len()
-    }
-
     /// Whether its thread is seen to have left the call.
     pub async fn has_ended(&self, kernel: &dyn Kernel) -> Ended {
         let call = kernel.write_call(self.first.clone(), false).await;

@@ -35,6 +35,13 @@ enum Part<'a> {
     Later(&'a Rc<Append>),
 }
 
+impl OpenFile {
+    /// Whether a request with this [`WriteCall::serial`] is seen to be of another call than the last.
+    fn is_new_call(&self, serial: Option<(u32, u64)>) -> bool {
+        self.last_call.get().zip(serial).is_some_and(|(last, this)| last != this)
+    }
+}
+
 impl Adapter {
     /// Puts a write in its place. Returns whether that may have been another than its offset. One that `is_inside` the
     /// file, as its kernel knew that, is above doubt.
@@ -72,8 +79,10 @@ impl Adapter {
             None
         };
         // A later piece can look just like the first.
-        let is_first =
-            !open.may_be_in_a_call.replace(may_be_cut && call.as_ref().is_some_and(|it| it.may_go_on));
+        let serial = call.as_ref().and_then(|it| it.serial);
+        let is_first = !open.may_be_in_a_call.get() || open.is_new_call(serial);
+        open.may_be_in_a_call.set(may_be_cut && call.as_ref().is_some_and(|it| it.may_go_on));
+        open.last_call.set(serial);
         let mut at = match () {
             () if planted(Bug::AppendAtOldEnd) => WriteAt::Offset(offset),
             () if write.is_appender && call.as_ref().is_none_or(|it| it.place != Place::Offset) => {
@@ -120,10 +129,15 @@ impl Adapter {
         if append.is_written_ahead() {
             return self.count_piece(writing, append).await;
         }
+        let look = self.cache.kernel.write_call(Write { is_answered: true, ..writing.write.clone() }, false);
+        let serial = look.await.serial;
+        if writing.open.is_new_call(serial) {
+            writing.inode.file.pages().pieces.finish(append);
+            return Ok(false);
+        }
+        writing.open.last_call.set(serial);
         let outcome = self.write_at(writing, WriteAt::EndAt(append.end()), Part::Later(append)).await;
-        if outcome == Ok(true) && append.ends_unlike_its_start(writing.write) {
-            writing.open.may_be_in_a_call.set(false);
-        } else if outcome != Ok(true) {
+        if outcome != Ok(true) {
             writing.inode.file.pages().pieces.finish(append);
         }
         if outcome == Ok(false) && append.has_ended(&*self.cache.kernel).await != Ended::Yes {

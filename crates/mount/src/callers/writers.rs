@@ -59,7 +59,13 @@ pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> W
         bytes_to_come,
         whole: whole.map(Into::into),
         may_go_on: segments.is_empty() || before_last.contains(&write.data.len()),
+        serial: before_last.first().and_then(|_| Some((write.thread, writes_finished(write.thread)?))),
     }
+}
+
+fn writes_finished(thread: u32) -> Option<u64> {
+    let counts = String::from_utf8(read(thread, &format!("task/{thread}/io"))?).ok()?;
+    counts.lines().find_map(|line| line.strip_prefix("syscw:")?.trim().parse().ok())
 }
 
 /// Whether these `segments` lie in no shared mapping, and in none of a file of the mount with this `connection`.
