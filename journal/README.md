@@ -165,6 +165,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 ### Open, wholly or in part
 
 - [A wrong clock showed private files](bugs/a-wrong-clock-showed-private-files.md)
+- [A mapping passed its quota without bound](bugs/a-mapping-passed-its-quota.md)
 - [A wrong clock restores an older version](bugs/a-wrong-clock-restores-an-older-version.md)
 - [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
@@ -268,7 +269,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A counter that could not be read stayed zero](bugs/an-unread-counter-stayed-zero.md)
 - [A quota stayed full for a minute after an upgrade](bugs/a-quota-stayed-full-after-an-upgrade.md)
 - [A full quota freed a file that a program held](bugs/a-full-quota-freed-a-held-file.md)
-- [A mapping passed its quota without bound](bugs/a-mapping-passed-its-quota.md)
 - [A damaged quota file deleted for good](bugs/a-damaged-quota-file-deleted-for-good.md)
 - [A disabled trash came back](bugs/a-disabled-trash-came-back.md)
 - [A full volume had no trash](bugs/a-full-volume-had-no-trash.md)

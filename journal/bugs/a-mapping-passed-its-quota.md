@@ -8,10 +8,14 @@
 
 To charge each hole as it is filled would be exact. It was not built: a fill does not say whether it is for a load, so to read a large sparse file would have ended in `SIGBUS`, and given `EDQUOT` to others.
 
-**Cost.** Under a limit of space, a fault on a hole looks at the file's map, and waits for a write-back once for each allowance. That was not measured. A program that maps a file for writing can get `SIGBUS` from a load of a hole while stores have overdrawn its tree.
+**Cost.** Under a limit of space, a fault on a hole looks at the file's map, and waits for a write-back once for each allowance. In one run of a test build on a busy machine, filling 300 MiB took 4.0 s without a limit, 4.4 s under one of 5 GiB, and 5.3 s under one of 310 MiB. A program that maps a file for writing can get `SIGBUS` from a load of a hole while stores have overdrawn its tree.
 
 The first fix let a program load all its holes and store to them afterwards. So a file's pages are now dropped when the holes that are out exceed the room that is left.
 
 Its test also failed now and then, with 16 MiB stored under a limit of 10. The first guess was that the wait for the stores ran out, but a longer one changed nothing. `mincore` showed the read-ahead up to 6 MiB in front of the stores. Now a read-ahead gets only holes that the allowance covers, so near the limit they come page by page.
 
-**Test.** `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`, and `a_mapping_that_loads_all_its_holes_first_is_stopped_too`
+A tester (a model) then found that a read-only mapping and `sendfile` were refused too, if anybody on the node had the file open for writing. Only a fill through a writable descriptor is now.
+
+**What is left.** Descriptors share their pages. So a program that sets out to can load a hole through a read-only one, and store to it through another. To prevent that, readers would need an inode of their own.
+
+**Tests.** `a_reader_gets_the_holes_of_a_file_whose_writer_has_overdrawn_the_tree`, `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`, and `a_mapping_that_loads_all_its_holes_first_is_stopped_too`

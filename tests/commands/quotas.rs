@@ -248,3 +248,42 @@ assert os.wait()[1] & 127 == signal.SIGBUS
     farm.shell(&format!("ulimit -c 0; python3 -c \"{job}\""));
     farm.finish();
 }
+
+/// Runs `rest` once stores through `grid` have overdrawn a tree. `reader` is a read-only descriptor of the same sparse file.
+fn beside_an_overdrawn_mapping(rest: &str) {
+    let farm = Farm::new(1);
+    let job = "
+import mmap, os
+fd = os.open('0/show/grid', os.O_RDWR | os.O_CREAT)
+os.ftruncate(fd, 64 << 20)
+grid, reader = mmap.mmap(fd, 0), os.open('0/show/grid', os.O_RDONLY)
+view = mmap.mmap(reader, 0, prot=mmap.PROT_READ)
+if not os.fork():
+    for at in range(0, 32 << 20, 4096): grid[at] = 1
+    os._exit(0)
+assert os.wait()[1]
+";
+    farm.shell("mkdir 0/show");
+    quota(&farm, "set", &farm.path(0, "show"), &["--bytes", "1M"]).expect_success();
+    farm.shell(&format!("ulimit -c 0; python3 -c \"{job}{rest}\""));
+    farm.finish();
+}
+
+#[test]
+fn a_reader_gets_the_holes_of_a_file_whose_writer_has_overdrawn_the_tree() {
+    beside_an_overdrawn_mapping(
+        "assert view[40 << 20] == 0 and os.sendfile(os.open('/dev/null', os.O_WRONLY), reader, 60 << 20, 9000) == 9000",
+    );
+}
+
+#[test]
+fn holes_that_are_loaded_through_another_descriptor_are_limited_too() {
+    allmend_env::known_race("a-mapping-passed-its-quota", "it has passed the limit", || {
+        beside_an_overdrawn_mapping(
+            "if not os.fork():
+    for at in range(48 << 20, 52 << 20, 4096): grid[at] = view[at] + 1
+    os._exit(0)
+assert os.wait()[1], 'it has passed' + ' the limit'",
+        )
+    });
+}

@@ -41,7 +41,8 @@ impl Fs {
     }
 
     /// [`Fs::read`], with the file's size. A cache that may change the bytes in place takes the lock exclusively. Such a
-    /// change is a write, so every node that has the file open first hears of its size.
+    /// change is a write, so every node that has the file open first hears of its size. A quota may withhold a hole, but only
+    /// if it `is_for_writer`.
     ///
     /// `prepare` is given the size, which no other node can change before the read. It must end without the lock.
     pub async fn read_for_cache(
@@ -50,6 +51,7 @@ impl Fs {
         offset: u64,
         length: usize,
         to_modify: bool,
+        is_for_writer: bool,
         prepare: impl AsyncFn(u64),
     ) -> Result<(Bytes, u64)> {
         // The kernel keeps these bytes too. But it drops them at every `mmap` (`fuse_file_mmap`), and reads only 128 KiB ahead.
@@ -68,7 +70,10 @@ impl Fs {
             let locked = self.exclusive_contents(handle.file()).await?;
             let growth = Growth::prepare(self, &locked, locked.size()).await?;
             if growth.is_empty() || locked.size() <= announced {
-                Box::pin(self.hand_out_holes(&locked, offset..offset.saturating_add(length as u64))).await?;
+                if is_for_writer {
+                    Box::pin(self.hand_out_holes(&locked, offset..offset.saturating_add(length as u64)))
+                        .await?;
+                }
                 // This node is now the file's mapper.
                 locked.guard().set_sticky(true);
                 return read(&locked).await;

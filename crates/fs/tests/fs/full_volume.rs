@@ -69,7 +69,7 @@ async fn map(node: &Node) -> Rc<Mapper> {
 async fn dirty(node: &Node, mapper: &Rc<Mapper>) {
     let mapper = mapper.clone();
     let fault = async move |fs: &Fs| {
-        fs.read_for_cache(&mapper.handle, 0, 4096, true, async |_| ()).await.unwrap();
+        fs.read_for_cache(&mapper.handle, 0, 4096, true, true, async |_| ()).await.unwrap();
         mapper.is_dirty.set(true);
     };
     node.run(fault).await;

@@ -103,7 +103,14 @@ impl Adapter {
             self.cache.await_size(inode).await;
             let to_modify = file.is_mapped() && !planted(Bug::PageUnderSharedLock);
             let catch_up = async |size| self.cache.catch_up(inode, size, request.header.thread).await;
-            let read = self.fs.read_for_cache(&open.handle, bytes.start, length, to_modify, catch_up);
+            let read = self.fs.read_for_cache(
+                &open.handle,
+                bytes.start,
+                length,
+                to_modify,
+                open.is_mapper(),
+                catch_up,
+            );
             let read = read.await;
             drop(alone);
             if let Err(Error::NoAllowance { quota, .. }) = read {
