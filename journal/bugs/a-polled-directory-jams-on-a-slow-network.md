@@ -1,6 +1,6 @@
 # A polled directory jams on a slow network
 
-**Open.** No answer is wrong. The cause is known for a directory that is listed while it changes, and not for one that is only changed.
+**Fixed for updates and for removals of files. Open for the other calls that an owner runs itself.** No answer is wrong. Found by a benchmark.
 
 [On 16 machines](../decisions/many-machines.md), 64 warm nodes ran `farm` at 40,000 operations a second, with round trips of 3 to 6 ms. After 12 s the hottest `frames/` fell from 200 creates and renames a second to about 60.
 Its calls waited for up to 18.5 s on every machine, while the other directories went on. The rate came back by itself after 14 s. No lock was waited for long enough to be logged. A machine's power was cut in that run, but 3 s after the jam had begun.
@@ -32,14 +32,26 @@ Three wrong guesses came first:
 - **It had lost its owner, and [passed its lock around](../decisions/hot-directory-queue.md) again.** Owners were made no more often than in a run without a jam.
 - **Updates had outlived their term,** since the jam began just as waits passed 400 ms. Only 48 of the 2,716 had.
 
-## What to do
-
-The longer hush is not in the code. An asker that falls silent would hold up listings for 200 ms instead of 20, and no test of faults has been run with it. Its bound should follow the time that confirmations have lately taken.
-That would put the jam further off. To rule it out, an owner that must confirm under the lock should confirm all waiting updates side by side, as a convoy does for renames.
-
 ## A second jam
 
 With 256 cold nodes and an overloaded disk, 30 to 50 ms away, the hottest `scratch/` jammed in both runs. A create waited for 29.4 and 30.1 s. Nobody lists that directory, and the longer hush was not tried there.
 In each run one node, evidently its owner, logged hundreds of waits "for this node itself". Where that log was read they came 27 ms apart, about one trip to the disk.
 
 So something slow is done under the lock for each request. It may be `may_serve`, which reads the view there when heartbeats are late, or the confirmation of forwarded calls. Neither has been tested.
+
+## Fix
+
+The longer hush would only have moved the jam. Instead, no update makes a round trip under the lock by itself. One that is out of its term, has been overtaken too often, or needs the view read joins a *batch* (`names/owner/batch.rs`).
+The owner locks the directory once, has all of them confirmed and the view read side by side, and makes them before it lets go. Forwarded removals of files go in convoys, which now read the view side by side too.
+
+The first version left removals at 4.0 s. A convoy of one node's calls made the owner give the directory up, and all who were waiting then ran one at a time. Convoys now go on until nobody waits.
+
+## Test
+
+`fs/tests/fs/owners/jams.rs` has 192 jobs, with round trips of 24 ms. Without the fix the longest create waited for 4.8 s and the longest removal for 4.7 s. The limit is 1.15 s.
+The runs on 16 machines were not repeated, so the second jam's cause is still only inferred.
+
+## What is left
+
+A forwarded call that no convoy takes is still confirmed alone, such as a move of the owner's file into another directory. That does not feed on itself, but it allows the directory only one such call in a round trip.
+`and_so_are_moves_that_it_makes_into_another_directory` is expected to fail.

@@ -46,6 +46,7 @@ pub(crate) struct Directories {
     listings: owner::Listings,
     lanes: owner::Lanes,
     spread: owner::Spread,
+    batches: owner::Batches,
     convoys: owner::Convoys,
     pending_requests: owner::PendingRequests,
     pub hushes: owner::Hushes,

@@ -8,8 +8,8 @@ use allmend_format::quota::QuotaId;
 use allmend_format::{FileId, NodeId};
 
 use super::entries::check_name;
-use super::owner::{Asker, Call};
-use super::scope::Origin;
+use super::owner::{Asker, Call, CallId, Order};
+use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
@@ -98,6 +98,19 @@ impl Fs {
         origin: Origin,
     ) -> Result<FileId> {
         let scope = self.lock_names(provisional, [(dir, name)], origin).await?;
+        self.remove_locked(&scope, (dir, name), is_directory, caller, space, origin.forwarded).await
+    }
+
+    /// The same under a `scope` whose first name is this one.
+    pub(super) async fn remove_locked<const N: usize>(
+        &self,
+        scope: &Scope<N>,
+        (dir, name): (FileId, &[u8]),
+        is_directory: bool,
+        caller: &dyn Caller,
+        space: &Reservation,
+        forwarded: Option<(CallId, Order)>,
+    ) -> Result<FileId> {
         let child = scope.inode(scope.targets[0].ok_or(Error::NotFound)?.file);
         scope.inode(dir).permissions(self).await?.check_removal(caller, &child.permissions(self).await?)?;
         expect_removable(child, is_directory, caller)?;
@@ -111,8 +124,7 @@ impl Fs {
         let tree = self.note_for_trash(child, &mut edits[1], (dir, name), keeping, caller).await?;
         edits[0].keep_for_paths(tree);
         failpoint("fs.unlink.before_commit").await;
-        self.commit_call(origin.forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None })
-            .await?;
+        self.commit_call(forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None }).await?;
         self.directories.hints.note(dir, name, None);
         failpoint("fs.unlink.after_commit").await;
         Ok(child.id)

@@ -1,10 +1,10 @@
-//! Convoys: the forwarded renames onto one name, made together.
+//! Convoys: the forwarded renames onto one name, or the forwarded removals of files from one directory, made together.
 //!
-//! Each must have the file that it replaces, which that name's readers keep taking away, and each must be confirmed under its
+//! A rename must have the file that it replaces, which that name's readers keep taking away, and each must be confirmed under its
 //! locks. One at a time, that is several round trips and three disk writes for every rename. So the owner takes the locks
 //! once for all that are waiting, has them confirmed side by side, and makes them one after another without letting go.
 //!
-//! Each is still a transaction of its own, with its own checks and receipt. A convoy only ever says that a rename was made.
+//! Each is still a transaction of its own, with its own checks and receipt. A convoy only ever says that a call was made.
 //! Any that it could not make has changed nothing, and is run by itself.
 
 use std::cell::RefCell;
@@ -26,10 +26,13 @@ use crate::names::scope::Origin;
 use crate::space::Reservation;
 use crate::{Fs, Interrupt, Lock, Rename, Renamed, Result, interrupt};
 
-/// The most renames in one convoy. The owner does nothing else while it makes them.
+/// The most calls in one convoy. The owner does nothing else while it makes them.
 const CONVOY_MAX: usize = 32;
 
-/// The renames that wait for each name's next convoy. A name is listed for as long as a task is leading them.
+/// A removal counts as a rename onto this, which no entry can be called.
+const NOWHERE: &[u8] = b"/";
+
+/// The calls that wait for each name's next convoy. A name is listed for as long as a task is leading them.
 #[derive(Default)]
 pub struct Convoys(RefCell<BTreeMap<Name, Vec<Member>>>);
 
@@ -44,16 +47,16 @@ struct Member {
 }
 
 impl Fs {
-    /// Has a convoy rename `source`, which is no directory, within the directory of call `id`. If that returns the files, the
+    /// Has a convoy rename `source`, which is no directory, within the directory of call `id`, or else remove it. If that returns the files, the
     /// change is durable. Otherwise nothing has changed.
     pub(super) async fn join_convoy(
         &self,
         id: CallId,
-        [from, to]: [&[u8]; 2],
+        (from, to): (&[u8], Option<&[u8]>),
         source: Target,
         caller: &Credentials,
     ) -> Result<Option<Renamed>> {
-        let (name, (made, outcome)): (Name, _) = ((id.dir, to.into()), oneshot::channel());
+        let (name, (made, outcome)): (Name, _) = ((id.dir, to.unwrap_or(NOWHERE).into()), oneshot::channel());
         let (caller, interrupt) = (caller.clone(), interrupt::current());
         let lead = |name: &Name| {
             env::spawn(self.strong().lead_convoys(name.clone()));
@@ -67,10 +70,10 @@ impl Fs {
         Ok(Some(renamed))
     }
 
+    /// It goes on if this node ceases to be the owner. Those who are waiting would else be run here all the same, one at a time.
     async fn lead_convoys(self: Rc<Self>, name: Name) {
         let convoys = &self.directories.convoys.0;
         while !convoys.borrow()[&name].is_empty()
-            && self.locks.is_sticky(Lock::File(name.0).key())
             && self.provisionally(async |it| self.run_convoy(it, &name).await).await.is_ok()
         {}
         convoys.borrow_mut().remove(&name);
@@ -94,13 +97,16 @@ impl Fs {
                 members.push(member);
             }
         }
-        let are_wanted = join_all(members.iter().map(|it| self.is_wanted(Order::forwarded(it.id)))).await;
+        for inode in &scope.inodes {
+            self.stop_caching(inode).await;
+        }
+        let orders = join_all(members.iter().map(|it| self.accept(Order::forwarded(it.id)))).await;
         if members.len() > 1 {
-            env::reached("renames onto one name were made together");
+            env::reached("forwarded calls were made together");
         }
         let space = Reservation::empty(&self.pool);
-        for (member, is_wanted) in members.into_iter().zip(are_wanted) {
-            if !is_wanted {
+        for (member, order) in members.into_iter().zip(orders) {
+            if order.is_none() {
                 // Or its silent asker would be waited for again.
                 member.interrupt.raise();
                 continue;
@@ -109,11 +115,18 @@ impl Fs {
             for (index, (dir, name)) in names.into_iter().enumerate() {
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
             }
-            let order = Some((member.id, Order::forwarded(member.id).confirmed()));
-            let rename =
-                self.rename_locked(&scope, names, (Rename::Replace, None), &member.caller, &space, order);
+            let (order, caller) = (order.map(|order| (member.id, order)), &member.caller);
+            let call = async {
+                if **to != *NOWHERE {
+                    return self
+                        .rename_locked(&scope, names, (Rename::Replace, None), caller, &space, order)
+                        .await;
+                }
+                let moved = self.remove_locked(&scope, names[0], false, caller, &space, order).await?;
+                Ok(Renamed { moved, other: None })
+            };
             if scope.targets[0] == Some(member.source)
-                && let Ok(renamed) = member.interrupt.scope(rename).await
+                && let Ok(renamed) = member.interrupt.scope(call).await
             {
                 _ = member.made.send(renamed);
             }

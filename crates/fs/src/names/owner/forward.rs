@@ -69,6 +69,17 @@ enum Reply {
 type Request = (CallId, Call<'static>, Option<Target>, Credentials);
 
 impl Call<'_> {
+    /// The name that it takes away and any that it gives, if a convoy could make it.
+    fn for_convoy(&self) -> Option<(&[u8], Option<&[u8]>)> {
+        match self {
+            Self::Remove { name: (_, name), is_directory: false } => Some((name, None)),
+            Self::Rename { names: [(from_dir, from), (to_dir, to)], rule: Rename::Replace, .. } => {
+                (from_dir == to_dir).then_some((from, Some(to)))
+            }
+            _ => None,
+        }
+    }
+
     fn names(&self) -> &[(FileId, Cow<'_, [u8]>)] {
         match self {
             Self::Remove { name, .. } => std::slice::from_ref(name),
@@ -194,9 +205,9 @@ impl Fs {
         if let Some(guess) = guess {
             drop(self.locks.lock(Lock::File(guess.file).key(), Mode::Exclusive).await?);
         }
-        if let Call::Rename { names: [(from_dir, from), (to_dir, to)], rule: Rename::Replace, .. } = call
-            && let Some(source) = guess.filter(|it| !it.is_directory() && from_dir == to_dir)
-            && let Some(renamed) = self.join_convoy(id, [from, to], source, caller).await?
+        if let Some(names) = call.for_convoy()
+            && let Some(source) = guess.filter(|it| !it.is_directory())
+            && let Some(renamed) = self.join_convoy(id, names, source, caller).await?
         {
             return Ok(renamed);
         }

@@ -13,12 +13,13 @@
 //!
 //! A change is made where its files' locks are. Either way it is one request, and one commit of the owner's decides it.
 //!
-//! - `asker`, `update`, `prepared`: the files stay with the node that asks.
+//! - `asker`, `update`, `batch`, `prepared`: the files stay with the node that asks.
 //! - `forward`, `convoy`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
 //! - `pending_request`, `reading`, `hush`: neither request takes effect after its call has failed.
 
 mod access;
 mod asker;
+mod batch;
 mod convoy;
 mod credentials;
 mod forward;
@@ -37,6 +38,7 @@ mod vacancy;
 pub(crate) use access::Accesses;
 pub(super) use access::Description;
 pub(super) use asker::Asker;
+pub(super) use batch::Batches;
 pub(super) use convoy::Convoys;
 pub(super) use forward::Call;
 pub(super) use hush::Hushes;

@@ -8,7 +8,7 @@
 //! From that moment nobody is shown the old state, so the change counts as made then, however long its commit takes.
 //! An owner that dies leaves it behind its locks, until its journal has been replayed. It has two ways to know:
 //!
-//! - It asks for a *confirmation*. That keeps the directory locked for a round trip.
+//! - It asks for a *confirmation*. That keeps the directory locked for a round trip, which all who are waiting share (`batch`, `convoy`).
 //! - An update brings a [`Reading`] of the owner's own clock, and is good for [`TERM`] from then. The asker keeps
 //!   its caller for as long, unless the owner agrees to a *withdrawal* sooner.
 //!
@@ -63,22 +63,18 @@ pub struct Order {
     term_end: Instant,
     /// A moment after which its caller has been waiting.
     seen_waiting: Option<Instant>,
+    is_accepted: bool,
 }
 
 impl Order {
     pub(super) fn new(asker: NodeId, pending_request: PendingRequest, reading: Reading) -> Self {
         let seen_waiting = reading.moment();
         let term_end = seen_waiting.map_or(Instant::ZERO, |moment| moment + TERM);
-        Self { asker, pending_request, term_end, seen_waiting }
+        Self { asker, pending_request, term_end, seen_waiting, is_accepted: false }
     }
 
     pub fn forwarded(call: CallId) -> Self {
         Self::new(call.asker, PendingRequest::Forwarded(call.serial), Reading::default())
-    }
-
-    /// The same, for an owner that has held all its locks since it found it [wanted](Fs::is_wanted).
-    pub fn confirmed(self) -> Self {
-        Self { term_end: now() + TERM, ..self }
     }
 
     pub fn is_in_term(self) -> bool {
@@ -189,11 +185,10 @@ impl Fs {
     pub(super) fn is_overtaken<'a>(
         &self,
         order: Order,
-        dir: &Exclusive,
+        dir: FileId,
         mut names: impl Iterator<Item = &'a [u8]>,
     ) -> bool {
-        let is_unread = |name| Some(self.directories.shown.last(dir.id, name)) <= order.seen_waiting;
-        self.may_be_read_unseen(dir) || !names.all(is_unread)
+        names.any(|name| Some(self.directories.shown.last(dir, name)) > order.seen_waiting)
     }
 
     /// Whether `dir` may be read without our knowing. The kernel answers a `stat` from what it has cached.
@@ -209,10 +204,15 @@ impl Fs {
         self.directories.hushes.during(dir, self.is_confirmed(order)).await.then_some(renewed)
     }
 
-    /// Whether the caller of `order` is still waiting. The owner must hold every lock that the change takes.
-    pub(super) async fn is_wanted(&self, order: Order) -> bool {
+    /// The same `order`, if its asker may be served and its caller is still waiting. The owner must hold every lock that the
+    /// change takes, with nothing of them cached above. For as long as it does, what it gets here is accepted again at once.
+    pub(super) async fn accept(&self, order: Order) -> Option<Order> {
+        let may_serve = order.is_accepted || self.cluster.may_serve(order.asker).await.unwrap_or(false);
         // If its process has ended, its caller has had an error. If not, it tries again.
-        self.cluster.is_connected_to(order.asker) && (order.is_in_term() || self.is_confirmed(order).await)
+        let is_wanted = may_serve
+            && self.cluster.is_connected_to(order.asker)
+            && (order.is_accepted || order.is_in_term() || self.is_confirmed(order).await);
+        is_wanted.then_some(Order { is_accepted: true, ..order })
     }
 
     async fn is_confirmed(&self, Order { asker, pending_request, .. }: Order) -> bool {

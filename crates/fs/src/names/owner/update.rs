@@ -2,7 +2,7 @@
 //!
 //! An update carries its own conditions: the entries as they must be, and the description by which the asker has
 //! judged its caller. The owner checks them, commits, and answers once that is durable. It touches no inode but the
-//! directory's, because the asker has the files locked. So it waits for no other node, unless it has come late (`pending_request`).
+//! directory's, because the asker has the files locked. So it waits for no other node, unless it has come late (`batch`).
 
 use std::borrow::Cow;
 
@@ -16,12 +16,12 @@ use super::Description;
 use super::pending_request::{Order, PendingRequest};
 use super::reading::Reading;
 use crate::inode::txn::Edit;
-use crate::inode::{Exclusive, now};
+use crate::inode::{Exclusive, Provisional, now};
 use crate::names::entries::Target;
 use crate::space::Reservation;
 use crate::{Error, Fs, Result, peers};
 
-/// An update that has been overtaken more often than this is confirmed with the directory locked.
+/// An update that has been overtaken more often than this joins a batch.
 const RENEWALS_MAX: u32 = 2;
 
 /// The change of one entry. `None` stands for an absent name.
@@ -49,6 +49,14 @@ pub(super) enum Verdict {
     Found(Option<Target>),
     /// Some other condition has failed, or the node is not the owner.
     Declined,
+}
+
+enum Attempt {
+    Ended(Verdict),
+    /// Its names have been read since its caller was seen waiting.
+    Overtaken,
+    /// The asker or the disk must be asked while the directory is locked.
+    Late,
 }
 
 impl Fs {
@@ -98,7 +106,7 @@ impl Fs {
                 return (Verdict::Declined, Reading::now());
             };
             let order = Order::new(asker, PendingRequest::Update(file), reading);
-            let serve = Box::pin(fs.serve_update(order, dir, &description, &steps));
+            let serve = Box::pin(fs.serve_update(order, dir, description, steps));
             let verdict = match fs.run_pending_request(asker, order.pending_request, serve).await {
                 // The change may yet be replayed, so this node, which is stopping, must not deny it.
                 Err(Error::Stopped) => fs.fall_silent().await,
@@ -113,53 +121,68 @@ impl Fs {
         &self,
         mut order: Order,
         dir: FileId,
-        description: &Description,
-        steps: &[Step<'_>],
+        description: Description,
+        steps: Vec<Step<'static>>,
     ) -> Result<Verdict> {
-        if !self.is_sound(dir, steps) {
+        if !self.is_sound(dir, &steps) {
             return Ok(Verdict::Declined);
         }
         self.room_to_free().await?;
         for renewals in 0.. {
-            let may_renew = renewals < RENEWALS_MAX && order.is_in_term();
-            if let Some(verdict) = self.try_update(order, dir, description, steps, may_renew).await? {
-                return Ok(verdict);
+            match self.try_update(order, dir, &description, &steps).await? {
+                Attempt::Ended(verdict) => return Ok(verdict),
+                Attempt::Overtaken if renewals < RENEWALS_MAX => {}
+                Attempt::Overtaken | Attempt::Late => break,
             }
-            let Some(renewed) = Box::pin(self.renew(order, dir)).await else { break };
+            let Some(renewed) = Box::pin(self.renew(order, dir)).await else { return Ok(Verdict::Declined) };
             order = renewed;
         }
-        Ok(Verdict::Declined)
+        Box::pin(self.join_batch(order, dir, description, steps)).await
     }
 
-    /// `None` if it has been overtaken, and the caller `may_renew` it.
+    /// Makes an update, unless that would keep the directory locked for a round trip.
     async fn try_update(
         &self,
         order: Order,
         dir: FileId,
         description: &Description,
         steps: &[Step<'_>],
-        may_renew: bool,
-    ) -> Result<Option<Verdict>> {
+    ) -> Result<Attempt> {
         let Some(guard) = self.as_owner(dir, Mode::Exclusive).await else {
-            return Ok(Some(Verdict::Declined));
+            return Ok(Attempt::Ended(Verdict::Declined));
         };
         self.provisionally(async |provisional| {
-            // One that is to be renewed tells nobody anything, and so waits for no commit.
+            // One that is put off tells nobody anything, and so waits for no commit.
             let locked = provisional.load_unread(dir, guard).await?;
-            let order = match self.is_overtaken(order, &locked, steps.iter().map(|step| &*step.name)) {
-                true if may_renew && !self.may_be_read_unseen(&locked) => return Ok(None),
-                true => order.without_term(),
-                false => order,
-            };
-            // If the directory is gone or the pool is empty, the asker takes the lock and deals with that itself.
-            let verdict =
-                self.update(order, &locked, description, steps).await.inspect_err(|_| locked.disown());
-            provisional.rest_on(locked.last_change.get());
+            if !order.is_in_term()
+                || self.may_be_read_unseen(&locked)
+                || !self.cluster.may_serve_at_once(order.asker)
+            {
+                return Ok(Attempt::Late);
+            }
+            if self.is_overtaken(order, dir, steps.iter().map(|step| &*step.name)) {
+                return Ok(Attempt::Overtaken);
+            }
+            let verdict = self.make_update(provisional, order, &locked, description, steps).await;
             drop(locked);
             failpoint("fs.update.owner_before_durable").await;
-            verdict.map(Some)
+            verdict.map(Attempt::Ended)
         })
         .await
+    }
+
+    pub(super) async fn make_update(
+        &self,
+        provisional: &Provisional<'_>,
+        order: Order,
+        dir: &Exclusive,
+        description: &Description,
+        steps: &[Step<'_>],
+    ) -> Result<Verdict> {
+        // If the directory is gone or the pool is empty, the asker takes the lock and deals with that itself.
+        let verdict = self.update(order, dir, description, steps).await.inspect_err(|_| dir.disown());
+        provisional.rest_on(dir.last_change.get());
+        verdict
     }
 
     async fn update(
@@ -202,7 +225,7 @@ impl Fs {
         for inode in inodes {
             self.stop_caching(inode).await;
         }
-        if !self.cluster.may_serve(order.asker).await.unwrap_or(false) || !self.is_wanted(order).await {
+        if self.accept(order).await.is_none() {
             return Ok(false);
         }
         let lsn = self.commit(edits).await?;

@@ -5,6 +5,7 @@ mod convoys;
 mod costs;
 mod deaths;
 mod durability;
+mod jams;
 mod killing;
 mod listings;
 mod ownership;

@@ -1,0 +1,117 @@
+//! On a slow network, the changes of a shared directory do not each wait for a round trip of every other.
+
+use std::time::Duration;
+
+use allmend_env::{now, sim, sleep};
+use allmend_fs::{FileId, Rename};
+use futures::future::join_all;
+
+use super::owned_directory;
+use crate::rig::*;
+
+const ASKERS: usize = 6;
+const JOBS: usize = 32;
+const ROUND_TRIP: Duration = Duration::from_millis(24);
+
+/// A directory whose owner keeps changing it and polling its times, and nodes that are far from that owner.
+async fn polled_directory(rig: &Rig) -> (Vec<Node>, FileId) {
+    let mut askers = Vec::new();
+    for _ in 0..ASKERS {
+        askers.push(rig.mount().await);
+    }
+    let (owner, _, dir) = owned_directory(rig).await;
+    let fill = owner.run(async move |fs| {
+        for number in 0..ASKERS * JOBS {
+            drop(create(fs, dir, &number.to_string()).await.unwrap());
+        }
+    });
+    fill.await;
+    for asker in &askers {
+        sim::set_link_delay(asker.host, owner.host, ROUND_TRIP / 2);
+        sim::set_link_delay(owner.host, asker.host, ROUND_TRIP / 2);
+    }
+    let _poller = owner.run(async move |fs| {
+        for turn in 0..5000 {
+            let is_changed = turn % 100 != 0 || create(fs, dir, &format!("own{turn}")).await.is_ok();
+            if !is_changed || fs.getattr(dir).await.is_err() {
+                break;
+            }
+            sleep(Duration::from_millis(2)).await;
+        }
+    });
+    (askers, dir)
+}
+
+/// One after another, the last would wait for a round trip of each.
+fn assert_no_jam(waits: Vec<Vec<Duration>>) {
+    let longest = waits.into_iter().flatten().max().unwrap();
+    println!("the longest wait was {longest:?}");
+    assert!(longest < ROUND_TRIP * (ASKERS * JOBS) as u32 / 4, "a call has waited for {longest:?}");
+}
+
+#[test]
+fn creates_that_pollers_keep_overtaking_are_confirmed_together() {
+    on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
+        let (askers, dir) = polled_directory(rig).await;
+        let work = |(index, asker): (usize, &Node)| {
+            asker.run(async move |fs| {
+                let job = async |job| {
+                    let mut longest = Duration::ZERO;
+                    for frame in 0..4 {
+                        let began = now();
+                        drop(create(fs, dir, &format!("{index}.{job}.{frame}")).await.unwrap());
+                        longest = longest.max(began.elapsed());
+                    }
+                    longest
+                };
+                join_all((0..JOBS).map(job)).await
+            })
+        };
+        assert_no_jam(join_all(askers.iter().enumerate().map(work)).await);
+    });
+}
+
+#[test]
+fn so_are_removals_that_the_owner_makes() {
+    on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
+        let (askers, dir) = polled_directory(rig).await;
+        let work = |(index, asker): (usize, &Node)| {
+            asker.run(async move |fs| {
+                let job = async |job: usize| {
+                    let (name, began) = ((index * JOBS + job).to_string(), now());
+                    assert!(fs.find_target(dir, name.as_bytes()).await.flatten().is_some());
+                    fs.unlink(dir, name.as_bytes()).await.unwrap();
+                    began.elapsed()
+                };
+                join_all((0..JOBS).map(job)).await
+            })
+        };
+        for asker in &askers {
+            asker.run(async move |fs| find(fs, dir, "c").await).await;
+        }
+        assert_no_jam(join_all(askers.iter().enumerate().map(work)).await);
+        assert!(sim::reached_counts()["a call was forwarded"] >= (ASKERS * JOBS) as u64);
+    });
+}
+
+#[test]
+fn and_so_are_moves_that_it_makes_into_another_directory() {
+    allmend_env::known_bug("a-polled-directory-jams-on-a-slow-network", "a call has waited", || {
+        on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
+            let (askers, dir) = polled_directory(rig).await;
+            let work = |(index, asker): (usize, &Node)| {
+                asker.run(async move |fs| {
+                    let own = mkdir(fs, fs.root(), &index.to_string()).await;
+                    let job = async |job: usize| {
+                        let (name, began) = ((index * JOBS + job).to_string().into_bytes(), now());
+                        assert!(fs.find_target(dir, &name).await.flatten().is_some());
+                        fs.rename(dir, &name, own, &name, Rename::Replace).await.unwrap();
+                        began.elapsed()
+                    };
+                    join_all((0..JOBS).map(job)).await
+                })
+            };
+            assert_no_jam(join_all(askers.iter().enumerate().map(work)).await);
+        });
+    });
+}
