@@ -469,6 +469,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A failed flush was repeated without its write](bugs/a-failed-flush-was-repeated-without-its-write.md)
 - [A timeout, or a guess, passed for proof that a write had ended](bugs/a-timeout-passed-for-proof-that-a-write-had-ended.md)
 - [Failovers cost the reservation](bugs/failovers-cost-the-reservation.md)
+- [A survey assumed that its judge, its members and its links stay the same](bugs/a-survey-assumed-that-nothing-changes.md)
 - [A wait for `flock` or `fcntl` starved](bugs/lock-waiter-starves.md)
 - [A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended](bugs/long-append-by-flag-overwrote-itself.md)
 - [After a repair that lost a commit, a file showed another's bytes](bugs/lost-commit-shows-another-files-bytes.md)

@@ -9,7 +9,7 @@
 //! | answers  | has one way to the disk                        | twice `fence_after`                              |
 //! | answers  | has several                                    | `failover`, unless it is stranded                |
 //!
-//! Unrest stretches all but the first. Nothing here bears on safety: fencing a live node costs that node its mount, or
+//! A guardian that may be cut off itself waits for the survey. Unrest stretches all but the first. Nothing here bears on safety: fencing a live node costs that node its mount, or
 //! some of its jobs, and never a wrong answer.
 
 use std::time::Duration;
@@ -40,6 +40,8 @@ pub(crate) struct Observations {
     /// For how long it has owed an acknowledgement.
     pub unanswered: Duration,
     pub is_surveying: bool,
+    /// The guardian may be the one that is cut off.
+    pub lacks_majority: bool,
     /// Another member had begun to fence it.
     pub has_fencer: bool,
     /// See `dark`, `lag` and `stranded`.
@@ -75,7 +77,7 @@ pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
         Some(State::Evicted) if seen.is_surveying => return Verdict::Open,
         Some(State::Evicted | State::Expired) => return Verdict::Dead(Cause::Decided),
         Some(State::Void) if seen.has_fencer => return Verdict::Dead(Cause::Decided),
-        Some(State::Suspect | State::Void) => {}
+        Some(State::Suspect | State::Void) if !seen.lacks_majority => {}
         _ => return Verdict::Open,
     }
     let is_calm = seen.stretch == 1.0;
@@ -137,6 +139,7 @@ mod tests {
         unheard: Some(ms(300)),
         unanswered: ms(200),
         is_surveying: false,
+        lacks_majority: false,
         has_fencer: false,
         is_dark_and_awaited: false,
         lags: false,

@@ -74,6 +74,8 @@ pub(super) struct Link {
     pub is_closed: bool,
     /// Whether it is among the links that are looked at in each tick.
     pub is_tended: bool,
+    /// Whether the last of those looks found the peer late with an acknowledgement.
+    pub was_late: bool,
     /// How many sweeps have passed since an item was last sent or received (see `idle`).
     pub idle_sweeps: u8,
     /// How many connections there have been.

@@ -70,10 +70,24 @@ impl Peers {
                 pace = Pace::Busy;
             }
             let link = &mut *link.borrow_mut();
+            self.note_lateness(link);
             link.is_tended = !link.sequence.is_acknowledged() || link.sequence.owes_acknowledgement();
             link.is_tended
         });
         pace
+    }
+
+    fn note_lateness(&self, link: &mut Link) {
+        let is_late = self.wait_on(link) >= self.me.timing.doubt_after();
+        if std::mem::replace(&mut link.was_late, is_late) && !is_late && !link.is_closed {
+            self.late_answer_at.set(Some(self.me.clock.now()));
+        }
+    }
+
+    /// Whether a peer that was late has answered after all, `within` so much time.
+    pub fn has_had_a_late_answer(&self, within: Duration) -> bool {
+        self.tended.borrow().iter().for_each(|(_, link)| self.note_lateness(&mut link.borrow_mut()));
+        self.late_answer_at.get().is_some_and(|at| self.me.clock.since(at) < within)
     }
 
     /// This node's place on the ring of the current view.

@@ -63,6 +63,8 @@ pub(crate) struct Peers {
     links: RefCell<FxHashMap<NodeId, Rc<RefCell<Link>>>>,
     /// Those of them on which an acknowledgement may be due, either way. Of a thousand, that is a few.
     tended: RefCell<Vec<(NodeId, Rc<RefCell<Link>>)>>,
+    /// When one of them was last found to have come back, on the watch clock.
+    late_answer_at: std::cell::Cell<Option<std::time::Duration>>,
     /// For what this node sends to itself. Only its inbox and its calls are used.
     loopback: RefCell<Link>,
     /// The keys that the disk listed when it was last asked.
@@ -102,6 +104,7 @@ impl Peers {
             ip,
             links: RefCell::default(),
             tended: RefCell::default(),
+            late_answer_at: Default::default(),
             loopback: RefCell::default(),
             listed_keys: RefCell::default(),
             listing: Mutex::default(),

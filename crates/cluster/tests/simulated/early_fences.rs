@@ -13,7 +13,7 @@ use allmend_format::{InSector, SECTOR_BYTES};
 use crate::farm::{Farm, ms, pick, simulate, until};
 
 /// A farm of such nodes, busy or idle, that has calmed down after its start.
-async fn start(nodes: usize, controllers: u16) -> Rc<Farm> {
+pub async fn start(nodes: usize, controllers: u16) -> Rc<Farm> {
     let farm = Farm::format_array(nodes as u16 + 2, controllers).await;
     farm.rejoins.set(true);
     farm.chatter.set(pick(&[None, Some(ms(20))]));
@@ -23,13 +23,13 @@ async fn start(nodes: usize, controllers: u16) -> Rc<Farm> {
 }
 
 /// How long it takes until a member that stays has none of the `victims` in its view.
-async fn time_until_gone(farm: &Farm, victims: &[usize]) -> Duration {
+pub async fn time_until_gone(farm: &Farm, victims: &[usize]) -> Duration {
     let witness = farm.node(farm.members().into_iter().find(|index| !victims.contains(index)).unwrap());
     let victims = Vec::from_iter(victims.iter().map(|index| farm.node(*index).me()));
     until("they are gone", || victims.iter().all(|node| witness.view().standing(*node).is_none())).await
 }
 
-fn split(farm: &Farm, nodes: usize, few: &[usize]) {
+pub fn split(farm: &Farm, nodes: usize, few: &[usize]) {
     for (a, b) in few.iter().flat_map(|a| (0..nodes).filter(|b| !few.contains(b)).map(move |b| (*a, b))) {
         sim::cut(farm.host(a), farm.host(b));
         sim::cut(farm.host(b), farm.host(a));

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use allmend_cluster::{Cluster, Error, Member, SlotState, Standing, format_disk, status};
+use allmend_cluster::{Cluster, Error, Member, SlotState, Standing, Timing, format_disk, status};
 use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{self, Fault, Host, Sim};
 use allmend_env::{random, sleep};
@@ -74,6 +74,8 @@ pub struct Farm {
     pub chatter: Cell<Option<Duration>>,
     /// Whether the nodes that mount from now on say that they will rejoin.
     pub rejoins: Cell<bool>,
+    /// And how patient they are.
+    pub timing: Cell<Timing>,
     /// How many others each node calls when it sees a new view, as the keepers of the lock table do.
     pub keepers_called: Cell<usize>,
     /// The most paths that a session uses which is opened from now on.
@@ -110,6 +112,7 @@ impl Farm {
             replays_fail: Cell::default(),
             chatter: Cell::new(Some(ms(20))),
             rejoins: Cell::default(),
+            timing: Cell::default(),
             keepers_called: Cell::default(),
             paths: Cell::new(allmend_iscsi::PATHS_MAX),
         });

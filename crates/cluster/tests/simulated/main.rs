@@ -23,6 +23,7 @@ mod partitions;
 mod recovery;
 mod slowness;
 mod status;
+mod surveys;
 mod tenant;
 mod terms;
 mod unproved_fences;

@@ -84,7 +84,13 @@ pub fn start(farm: &Rc<Farm>, host: Host, name: &str, listen: Option<SocketAddr>
         caches_until: Cell::default(),
     });
     let (farm, ending) = (farm.clone(), Ending(mount.clone()));
-    let config = Config { name: name.to_owned(), listen, rejoins: farm.rejoins.get(), ..Config::default() };
+    let config = Config {
+        name: name.to_owned(),
+        listen,
+        rejoins: farm.rejoins.get(),
+        timing: farm.timing.get(),
+        ..Config::default()
+    };
     host.spawn(async move {
         let (mount, disk) = (&ending.0, farm.connect().await);
         let replay = replayer(Rc::downgrade(&farm), disk.clone());

@@ -3,14 +3,14 @@
 //! As a rule that waits until every report is final. But if all who would go have asked to be fenced early, and have
 //! themselves found that they reach nobody of the larger side, it comes as soon as they have said so.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{reached, sleep};
-use allmend_format::NodeId;
 use allmend_format::slot::{Maturity, Sample};
 use allmend_format::view::{CHANGES_MAX, Roster, State};
+use allmend_format::{NodeId, Slot};
 
 use super::sides::Links;
 use super::{JUDGE_PATIENCE, candidates, report_in, survey_time};
@@ -21,17 +21,23 @@ use crate::{Result, Timing};
 
 /// A member that has written this many heartbeats without a break, and no final report, is slow and not paused.
 const BEATS_OF_THE_SLOW: u32 = 6;
+/// So is one that has stood still and gone on this often, without ever answering.
+const RESTARTS_OF_THE_SLOW: u32 = 2;
 
-/// Judges each survey for which this node is the first of the trusted members.
+/// So many members in the lowest slots go on reading the reports while they are suspects, if they would otherwise be the judge.
+const SUSPECT_READERS: usize = 3;
+
+/// Judges each survey while this node is the first of the trusted members, or if those before it are taking too long.
 pub(crate) async fn judge_surveys(node: Rc<Node>) {
     let (views, timing) = (&node.me.views, node.me.timing);
-    let own_survey = |roster: &Roster| roster.head.survey.filter(|_| node.peers.ring().is_first);
     loop {
-        views.wait_for(|roster| own_survey(roster).is_some()).await;
-        let Some(survey) = own_survey(&views.roster()) else { continue };
+        views.wait_for(|roster| roster.head.survey.is_some()).await;
+        let Some(survey) = views.roster().head.survey else { continue };
         let mut judge = Judge::new(&node, survey);
-        while own_survey(&views.roster()) == Some(survey) {
-            if let Err(error) = judge.deliberate().await {
+        while views.roster().head.survey == Some(survey) {
+            if judge.has_its_turn()
+                && let Err(error) = judge.deliberate().await
+            {
                 tracing::debug!("cannot judge the survey: {error}");
             }
             let is_young = node.me.clock.since(judge.began) < timing.partition_after / 2;
@@ -42,6 +48,11 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
 
 type Reports = BTreeMap<NodeId, Sample>;
 
+/// Those who have answered anybody.
+fn all_heard(reports: &Reports) -> BTreeSet<Slot> {
+    reports.values().flat_map(|report| report.heard.iter().copied()).collect()
+}
+
 struct Judge<'a> {
     node: &'a Node,
     survey: u64,
@@ -49,16 +60,47 @@ struct Judge<'a> {
     silences: BTreeMap<NodeId, Silence>,
     /// How many heartbeats each has written since it last stood still for longer than a lease allows.
     beats: BTreeMap<NodeId, u32>,
+    /// How often each has gone on after that.
+    restarts: BTreeMap<NodeId, u32>,
+    /// Those who have answered anybody at any time.
+    ever_heard: BTreeSet<Slot>,
     /// How many reports there were at the last look, and how many answers in them.
     evidence: (usize, usize),
     evidence_since: Duration,
+    /// The links that a report has lacked when a sound network would have brought the answer, lower slot first.
+    late_links: BTreeSet<[Slot; 2]>,
 }
 
 impl<'a> Judge<'a> {
     fn new(node: &'a Node, survey: u64) -> Self {
         let began = node.me.clock.now();
-        let (silences, beats) = Default::default();
-        Self { node, survey, began, silences, beats, evidence: (0, 0), evidence_since: began }
+        let (silences, beats, restarts, ever_heard, late_links) = Default::default();
+        Self {
+            node,
+            survey,
+            began,
+            silences,
+            beats,
+            restarts,
+            ever_heard,
+            evidence: (0, 0),
+            evidence_since: began,
+            late_links,
+        }
+    }
+
+    fn has_its_turn(&self) -> bool {
+        let Node { me, id, .. } = self.node;
+        let roster = me.views.roster();
+        let before = || roster.members().take_while(|(other, _)| other < id);
+        let length = survey_time(self.node, roster.members().count());
+        // A survey that goes well takes up to one and a half of its lengths.
+        let turns = (me.clock.since(self.began).div_duration_f64(length / 2) as usize).saturating_sub(2);
+        let (turns, may_read) = match roster.trusts(*id) {
+            true => (turns, true),
+            false => (0, before().nth(SUSPECT_READERS - 1).is_none()),
+        };
+        may_read && before().filter(|(_, state)| state.is_trusted()).nth(turns).is_none()
     }
 
     /// Reads the reports, and gives the verdict if it is time.
@@ -67,9 +109,19 @@ impl<'a> Judge<'a> {
         let roster = me.views.roster();
         let candidates = candidates(&roster);
         let mut reports = self.read_reports(&candidates).await?;
+        self.ever_heard.extend(all_heard(&reports));
         let evidence = (reports.len(), reports.values().map(|report| report.heard.len()).sum());
         if evidence != self.evidence {
             (self.evidence, self.evidence_since) = (evidence, me.clock.now());
+        }
+        if me.clock.since(self.began) >= me.timing.suspect_after.mul_f64(unrest.stretch()) + me.timing.beat {
+            for (NodeId { slot, .. }, report) in &reports {
+                self.late_links
+                    .extend(report.unheard.iter().map(|other| [*slot.min(other), *slot.max(other)]));
+            }
+        }
+        if !roster.trusts(self.node.id) {
+            return Ok(());
         }
         if reports.len() == candidates.len() && Links::new(&candidates, &reports, Maturity::Begun).is_whole()
         {
@@ -90,13 +142,23 @@ impl<'a> Judge<'a> {
             return Ok(());
         }
         // One that beats too slowly to finish its report is judged by whether it has answered those who did finish.
-        let is_slow = |node: &NodeId| self.beats.get(node).is_some_and(|beats| *beats >= BEATS_OF_THE_SLOW);
-        let judged =
-            Vec::from_iter(candidates.into_iter().filter(|node| reports.contains_key(node) || is_slow(node)));
-        self.close(&Links::new(&judged, &reports, Maturity::Final).losers()).await
+        let is_slow = |node: &NodeId| {
+            self.beats.get(node) >= Some(&BEATS_OF_THE_SLOW)
+                || self.restarts.get(node) >= Some(&RESTARTS_OF_THE_SLOW)
+                    && !self.ever_heard.contains(&node.slot)
+        };
+        let (mut judged, mut silent): (Vec<_>, Vec<_>) =
+            candidates.into_iter().partition(|node| reports.contains_key(node) || is_slow(node));
+        let heard = all_heard(&reports);
+        silent.retain(|node| heard.contains(&node.slot));
+        let is_silent = |slot: &Slot| silent.binary_search_by_key(slot, |node| node.slot).is_ok();
+        reports.values_mut().for_each(|report| report.unheard.retain(|slot| !is_silent(slot)));
+        judged.extend(silent);
+        judged.sort_unstable();
+        self.close(&Links::new(&judged, &reports, Maturity::Final).with_late(&self.late_links).losers()).await
     }
 
-    /// Those who are cut off from at least half of the members, if every one of them may be evicted now.
+    /// Those who are cut off from most of the members, if every one of them may be evicted now.
     fn early_losers(&self, roster: &Roster, candidates: &[NodeId], reports: &Reports) -> Option<Vec<NodeId>> {
         let Node { me, unrest, .. } = self.node;
         // The cut is about as old as a suspicion when the survey opens.
@@ -111,11 +173,18 @@ impl<'a> Judge<'a> {
         if unrest.stretch() > 1.0 || !candidates.iter().any(may_go) {
             return None;
         }
-        let present = Vec::from_iter(
-            candidates.iter().copied().filter(|node| roster.trusts(*node) || reports.contains_key(node)),
-        );
-        let losers = Links::new(&present, reports, Maturity::Early).cut_off_cleanly()?;
-        losers.iter().all(may_go).then_some(losers)
+        let heard = all_heard(reports);
+        let is_present =
+            |node: &NodeId| roster.trusts(*node) || reports.contains_key(node) || heard.contains(&node.slot);
+        let present = Vec::from_iter(candidates.iter().copied().filter(is_present));
+        // One that could make an early report, and does not, may have seen the network fail elsewhere too.
+        let mut reports = reports.clone();
+        reports.retain(|node, it| {
+            it.maturity >= Maturity::Early || self.silences[node].stated_patience().is_none()
+        });
+        let losers = Links::new(&present, &reports, Maturity::Early).cut_off_cleanly()?;
+        let is_majority = (present.len() - losers.len()) * 2 > candidates.len();
+        (is_majority && losers.iter().all(may_go)).then_some(losers)
     }
 
     /// The reports of those candidates that are beating.
@@ -126,7 +195,11 @@ impl<'a> Judge<'a> {
         let report = |node: &NodeId| {
             let silence = self.silences.entry(*node).or_insert_with(|| Silence::new(me));
             let beats = self.beats.entry(*node).or_default();
-            *beats += u32::from(silence.observe(me, &pulses[&node.slot]));
+            let has_beaten = silence.observe(me, &pulses[&node.slot]);
+            if has_beaten && *beats == 0 {
+                self.restarts.entry(*node).and_modify(|restarts| *restarts += 1).or_default();
+            }
+            *beats += u32::from(has_beaten);
             silence.lasted_until(began);
             if silence.length() >= Timing::LEASE + Timing::LEASE_MARGIN {
                 *beats = 0;

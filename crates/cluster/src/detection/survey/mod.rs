@@ -4,6 +4,14 @@
 //! who has answered (`report`). One member reads all the reports (`judge`), finds the largest side (`sides`), and evicts
 //! those that are cut off from it. It need not be on that side, since it works through the disk. The verdict closes the
 //! survey in the same compare-and-write, so a survey has only one. Nothing here bears on safety.
+//!
+//! The judge, the members and the links may all change meanwhile. What must hold even then:
+//!
+//! - **A verdict comes.** Each member counts from when it first saw the survey, and the next ones judge an overdue one too.
+//! - **Whoever answers a side counts for it,** even if it cannot write a report. That it does not answer counts against nobody.
+//! - **Nobody is fenced for silence by a guardian that may be on the smaller side.**
+//! - **A tie goes against the node that has had trouble with more of its links.**
+//! - **An early verdict needs a majority of all members, whose own links have been sound throughout.**
 
 mod judge;
 mod report;

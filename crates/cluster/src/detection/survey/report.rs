@@ -17,6 +17,7 @@ use allmend_format::view::{Roster, State};
 use rustc_hash::FxBuildHasher;
 
 use super::{JUDGE_PATIENCE, candidates, may_sample, report_in, survey_time};
+use crate::Timing;
 use crate::cluster::Node;
 
 /// How many a member calls at first. As many call it, so in an even split it lacks a link to its own side once in 2^32.
@@ -44,6 +45,7 @@ pub(crate) async fn take_part_in_surveys(node: Rc<Node>) {
             () = Reporter::new(&node, survey).report() => {}
         }
         node.is_isolated.set(false);
+        node.lacks_majority.set(false);
         node.me.reach.take();
         node.me.sample.take();
     }
@@ -113,6 +115,13 @@ impl<'a> Reporter<'a> {
     /// The turns in which its report is early. The first witnesses are enough for that, and more would spoil it.
     fn early_turns(&self) -> Range<u32> {
         EARLY_TURNS..if self.node.me.rejoins.get() { HASTY_TURNS } else { EARLY_TURNS }
+    }
+
+    /// Not on a network that is said to be slow to fail over, nor on one whose links are just coming back, each in its own time.
+    fn may_be_hasty(&self) -> bool {
+        let Node { me, peers, .. } = self.node;
+        let patience = me.timing.partition_after;
+        patience <= Timing::default().partition_after && !peers.has_had_a_late_answer(patience / 2)
     }
 
     /// More are called if that means everybody, or if this node's side is so small that it has hardly found it.
@@ -198,7 +207,7 @@ impl<'a> Reporter<'a> {
         }
         let maturity = match me.clock.since(self.last_question) >= self.length() {
             true => Maturity::Final,
-            false if self.early_turns().contains(&turn) => Maturity::Early,
+            false if self.early_turns().contains(&turn) && self.may_be_hasty() => Maturity::Early,
             false => Maturity::Begun,
         };
         self.report = Sample { maturity, heard, unheard, ..self.report };
@@ -236,6 +245,7 @@ impl<'a> Reporter<'a> {
                 [other] if heard > 1 => self.loses_lone_cut(roster, *other).await,
                 _ => heard * odds < missed.len(),
             };
+        self.node.lacks_majority.set(heard <= self.report.unheard.len() && !is_overdue);
         is_isolated.set(is_losing && !is_overdue);
         if is_isolated.get() && roster.state(*id) == Some(State::Active) {
             reached("a node that was cut off stepped back");
@@ -259,7 +269,8 @@ impl<'a> Reporter<'a> {
         let report = |heartbeat| report_in(heartbeat, other, self.report.survey, &candidates(roster));
         let is_excused = |slot: &allmend_format::Slot| {
             *slot == id.slot
-                || roster.entries.get(usize::from(slot.0)).is_none_or(|it| !it.state.is_trusted())
+                || !self.report.heard.contains(slot)
+                    && roster.entries.get(usize::from(slot.0)).is_none_or(|it| !it.state.is_trusted())
         };
         pulses[&other.slot].as_ref().and_then(report).is_some_and(|it| it.unheard.iter().all(is_excused))
     }

@@ -4,7 +4,7 @@
 //! whole, however few of the links were tried.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use allmend_format::slot::{Maturity, Sample};
 use allmend_format::{NodeId, Slot};
@@ -14,6 +14,8 @@ pub(super) struct Links<'a> {
     nodes: &'a [NodeId],
     /// For each node, the other end of each link that was tried, and whether it is whole.
     of: Vec<Vec<(usize, bool)>>,
+    /// For each node, how many of its links were late and have turned out whole.
+    troubles: Vec<usize>,
 }
 
 /// Some nodes that mostly reach each other. For each node, whether it is one of them.
@@ -40,7 +42,18 @@ impl<'a> Links<'a> {
             links.sort_unstable_by_key(|(to, is_whole)| (*to, !is_whole));
             links.dedup_by_key(|(to, _)| *to);
         }
-        Self { nodes, of }
+        Self { nodes, of, troubles: vec![0; nodes.len()] }
+    }
+
+    /// The same, but ties go against the ends of the `late` links. TCP gets most calls through a lossy port in the end, so
+    /// the one that it has not says nothing of which end is to blame.
+    pub fn with_late(mut self, late: &BTreeSet<[Slot; 2]>) -> Self {
+        for (node, links) in self.of.iter().enumerate() {
+            let ends = |other: usize| [self.nodes[node.min(other)].slot, self.nodes[node.max(other)].slot];
+            self.troubles[node] =
+                links.iter().filter(|(other, is_whole)| *is_whole && late.contains(&ends(*other))).count();
+        }
+        self
     }
 
     pub fn is_whole(&self) -> bool {
@@ -57,17 +70,17 @@ impl<'a> Links<'a> {
         if apart.is_empty() { self.cover_cuts() } else { apart }
     }
 
-    /// All but the largest side, if that has half of the nodes or more, and each of the others is known not to reach it.
+    /// All but the largest side, if each of the others is known not to reach it.
     pub fn cut_off_cleanly(&self) -> Option<Vec<NodeId>> {
         let winners = self.largest_side();
         let others = self.select(|node| !winners[node]);
         let is_cut_off =
             |node| self.count(node, &winners, true) == 0 && self.count(node, &winners, false) > 0;
         let is_clean = (0..self.nodes.len()).all(|node| winners[node] || is_cut_off(node));
-        (is_clean && (1..=self.nodes.len() / 2).contains(&others.len())).then_some(others)
+        (is_clean && !others.is_empty()).then_some(others)
     }
 
-    /// Of equal sides, the one goes whose slots have seen the most mounts. Otherwise a machine with a bad link would take
+    /// Of equal sides with equal troubles, the one goes whose slots have seen the most mounts. Otherwise a machine with a bad link would take
     /// another with it each time that it came back.
     fn largest_side(&self) -> Side {
         let (mut is_placed, mut best) = (vec![false; self.nodes.len()], None);
@@ -80,7 +93,9 @@ impl<'a> Links<'a> {
             let mut mounts =
                 Vec::from_iter(self.select(|node| side[node]).iter().map(|it| (it.generation, it.slot)));
             mounts.sort_unstable_by_key(|mount| Reverse(*mount));
-            best = best.max(Some((mounts.len(), Reverse(mounts), side)));
+            let troubles: usize =
+                (0..side.len()).filter(|node| side[*node]).map(|node| self.troubles[node]).sum();
+            best = best.max(Some((mounts.len(), Reverse((troubles, mounts)), side)));
         }
         best.map_or_else(Vec::new, |(_, _, side)| side)
     }
@@ -106,7 +121,8 @@ impl<'a> Links<'a> {
     fn cover_cuts(&self) -> Vec<NodeId> {
         let mut stays = vec![true; self.nodes.len()];
         let mut cuts = Vec::from_iter((0..self.nodes.len()).map(|node| self.count(node, &stays, false)));
-        let rank = |cuts: &[usize], node: usize| (cuts[node], self.nodes[node].generation);
+        let rank =
+            |cuts: &[usize], node: usize| (cuts[node], self.troubles[node], self.nodes[node].generation);
         while let Some(worst) =
             (0..cuts.len()).max_by_key(|node| rank(&cuts, *node)).filter(|node| cuts[*node] > 0)
         {
