@@ -44,7 +44,8 @@ So something slow is done under the lock for each request. It may be `may_serve`
 The longer hush would only have moved the jam. Instead, no update makes a round trip under the lock by itself. One that is out of its term, has been overtaken too often, or needs the view read joins a *batch* (`names/owner/batch.rs`).
 The owner locks the directory once, has all of them confirmed and the view read side by side, and makes them before it lets go. Forwarded removals of files go in convoys, which now read the view side by side too.
 
-The first version left removals at 4.0 s. A convoy of one node's calls made the owner give the directory up, and all who were waiting then ran one at a time. Convoys now go on until nobody waits.
+The first version left removals at 4.0 s. The guess was that the owner had given the directory up, so convoys now go on until nobody waits. But in fact readers had taken the files away while their calls waited.
+Such a call now fetches its file again, and joins the next convoy.
 
 ## Test
 

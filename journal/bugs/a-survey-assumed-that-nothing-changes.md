@@ -18,7 +18,7 @@ Successors cannot write, and so cannot count each other. They take the free slot
 
 - Counting the node without a disk was not enough. The node that was cut off was its guardian, found its machine dark, and fenced it before the verdict. A guardian that has heard no majority now waits for the survey.
 - The healthy node also stepped back there, since it excused the other for not hearing a suspect that it heard itself.
-- A cut-off node whose heartbeats came over a lease apart was never judged, and never silent for long enough to be fenced. It is now judged once it has gone on twice without ever answering.
+- A judge who had joined in late saw too few heartbeats of a slow node, took it for paused, and let everybody stay. Two fixes to the counting of heartbeats were wrong guesses. Each judge now watches for 4 s first.
 
 ## Test
 

@@ -21,8 +21,6 @@ use crate::{Result, Timing};
 
 /// A member that has written this many heartbeats without a break, and no final report, is slow and not paused.
 const BEATS_OF_THE_SLOW: u32 = 6;
-/// So is one that has stood still and gone on this often, without ever answering.
-const RESTARTS_OF_THE_SLOW: u32 = 2;
 
 /// So many members in the lowest slots go on reading the reports while they are suspects, if they would otherwise be the judge.
 const SUSPECT_READERS: usize = 3;
@@ -57,13 +55,10 @@ struct Judge<'a> {
     node: &'a Node,
     survey: u64,
     began: Duration,
+    first_look: Option<Duration>,
     silences: BTreeMap<NodeId, Silence>,
     /// How many heartbeats each has written since it last stood still for longer than a lease allows.
     beats: BTreeMap<NodeId, u32>,
-    /// How often each has gone on after that.
-    restarts: BTreeMap<NodeId, u32>,
-    /// Those who have answered anybody at any time.
-    ever_heard: BTreeSet<Slot>,
     /// How many reports there were at the last look, and how many answers in them.
     evidence: (usize, usize),
     evidence_since: Duration,
@@ -74,15 +69,15 @@ struct Judge<'a> {
 impl<'a> Judge<'a> {
     fn new(node: &'a Node, survey: u64) -> Self {
         let began = node.me.clock.now();
-        let (silences, beats, restarts, ever_heard, late_links) = Default::default();
+        let (silences, beats, late_links) = Default::default();
         Self {
             node,
             survey,
             began,
             silences,
             beats,
-            restarts,
-            ever_heard,
+
+            first_look: None,
             evidence: (0, 0),
             evidence_since: began,
             late_links,
@@ -109,7 +104,7 @@ impl<'a> Judge<'a> {
         let roster = me.views.roster();
         let candidates = candidates(&roster);
         let mut reports = self.read_reports(&candidates).await?;
-        self.ever_heard.extend(all_heard(&reports));
+        let first_look = *self.first_look.get_or_insert(me.clock.now());
         let evidence = (reports.len(), reports.values().map(|report| report.heard.len()).sum());
         if evidence != self.evidence {
             (self.evidence, self.evidence_since) = (evidence, me.clock.now());
@@ -137,16 +132,15 @@ impl<'a> Judge<'a> {
         reports.retain(|_, report| report.maturity == Maturity::Final);
         let is_settled =
             me.clock.since(self.evidence_since) >= (me.timing.partition_after / 2).mul_f64(unrest.stretch());
-        let is_late = me.clock.since(self.began) >= survey_time(self.node, candidates.len()) * JUDGE_PATIENCE;
+        // One who has joined in late must watch for long enough to tell the slow from the paused.
+        let length = survey_time(self.node, candidates.len());
+        let is_late = me.clock.since(self.began) >= length * JUDGE_PATIENCE
+            && me.clock.since(first_look) >= length * (JUDGE_PATIENCE - 1);
         if !(is_late || (is_settled && reports.len() == candidates.len())) {
             return Ok(());
         }
         // One that beats too slowly to finish its report is judged by whether it has answered those who did finish.
-        let is_slow = |node: &NodeId| {
-            self.beats.get(node) >= Some(&BEATS_OF_THE_SLOW)
-                || self.restarts.get(node) >= Some(&RESTARTS_OF_THE_SLOW)
-                    && !self.ever_heard.contains(&node.slot)
-        };
+        let is_slow = |node: &NodeId| self.beats.get(node).is_some_and(|beats| *beats >= BEATS_OF_THE_SLOW);
         let (mut judged, mut silent): (Vec<_>, Vec<_>) =
             candidates.into_iter().partition(|node| reports.contains_key(node) || is_slow(node));
         let heard = all_heard(&reports);
@@ -195,11 +189,7 @@ impl<'a> Judge<'a> {
         let report = |node: &NodeId| {
             let silence = self.silences.entry(*node).or_insert_with(|| Silence::new(me));
             let beats = self.beats.entry(*node).or_default();
-            let has_beaten = silence.observe(me, &pulses[&node.slot]);
-            if has_beaten && *beats == 0 {
-                self.restarts.entry(*node).and_modify(|restarts| *restarts += 1).or_default();
-            }
-            *beats += u32::from(has_beaten);
+            *beats += u32::from(silence.observe(me, &pulses[&node.slot]));
             silence.lasted_until(began);
             if silence.length() >= Timing::LEASE + Timing::LEASE_MARGIN {
                 *beats = 0;

@@ -41,6 +41,9 @@ const REFUSALS: [Error; 10] = [
 /// How often an owner may ask for more of the caller's credentials.
 const ROUNDS_MAX: u32 = 6;
 
+/// How many convoys a call tries, if readers keep taking its file away while it waits.
+const FETCHES_MAX: u32 = 3;
+
 /// What can be forwarded.
 #[derive(Serialize, Deserialize)]
 pub enum Call<'a> {
@@ -200,16 +203,20 @@ impl Fs {
         if let Call::Rename { names, joins: true, .. } = call {
             self.own_together(names.each_ref().map(|(dir, name)| (*dir, &**name))).await?;
         }
-        // The file is fetched with nothing else held, so that the calls which queue for one name fetch theirs side
-        // by side.
-        if let Some(guess) = guess {
-            drop(self.locks.lock(Lock::File(guess.file).key(), Mode::Exclusive).await?);
-        }
-        if let Some(names) = call.for_convoy()
-            && let Some(source) = guess.filter(|it| !it.is_directory())
-            && let Some(renamed) = self.join_convoy(id, names, source, caller).await?
-        {
-            return Ok(renamed);
+        if let Some(source) = guess {
+            let key = Lock::File(source.file).key();
+            for _ in 0..FETCHES_MAX {
+                // The file is fetched with nothing else held, so that the calls which queue for one name fetch theirs side
+                // by side.
+                drop(self.locks.lock(key, Mode::Exclusive).await?);
+                let Some(names) = call.for_convoy().filter(|_| !source.is_directory()) else { break };
+                if let Some(renamed) = self.join_convoy(id, names, source, caller).await? {
+                    return Ok(renamed);
+                }
+                if self.locks.lock_cached(key, Mode::Exclusive).is_some() {
+                    break;
+                }
+            }
         }
         let run = async |provisional: &Provisional<'_>, space: &Reservation| {
             let outcome = match call {

@@ -102,6 +102,7 @@ fn and_so_are_moves_that_it_makes_into_another_directory() {
             let work = |(index, asker): (usize, &Node)| {
                 asker.run(async move |fs| {
                     let own = mkdir(fs, fs.root(), &index.to_string()).await;
+                    find(fs, dir, "c").await;
                     let job = async |job: usize| {
                         let (name, began) = ((index * JOBS + job).to_string().into_bytes(), now());
                         assert!(fs.find_target(dir, &name).await.flatten().is_some());
