@@ -11,6 +11,9 @@ Found by a tester (a model), in three ways.
 The rule behind all three was that a step could end early and say nothing. An outcome now lists what was skipped, and the command then exits with 8.
 That also covers sums with no room, and a directory whose inode goes bad between its own check and that of its entries, which a review found.
 
+The view, the control sectors, the journals' heads and the table of bad sectors were not looked at either, though a damaged table stops every node at its next reading.
+`a_flipped_bit_or_an_unreadable_sector_of_any_kind_is_found_by_both_tools` now tries 22 kinds of place.
+
 No lock covers a slot's pages, and a dead node can leave one torn until its replay. To look several times would have made a timeout into proof.
 So a page counts as damaged only if it is bad before and after a reading of the slot's journal that does not find it.
 

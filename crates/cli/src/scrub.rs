@@ -60,7 +60,14 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 async fn scrub(args: &Args) -> Result<u8> {
     let mut quit = std::pin::pin!(quit_signal()?);
-    let target = Target::open(&args.dir)?;
+    let target = match Target::open(&args.dir) {
+        Err(error) if error.downcast_ref().and_then(Errno::from_io_error) == Some(Errno::IO) => {
+            bail!(
+                "{error:#}; it may be damaged itself, so see the node's log, and scrub its parent or run `allmend fsck`"
+            )
+        }
+        target => target?,
+    };
     let mut walk = Walk::default();
     let start = target.ask(Step::Start)?;
     let place = Place::claim(args, start.subject.as_deref().unwrap_or_default())?;

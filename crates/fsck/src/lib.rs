@@ -11,6 +11,7 @@ mod bitmaps;
 mod census;
 mod claims;
 mod contents;
+mod coordination;
 mod data;
 mod exclusive;
 mod finding;

@@ -12,7 +12,7 @@ use crate::contents::{Contents, Item};
 use crate::data::{self, Data};
 use crate::quotas::Quotas;
 use crate::volume::{Volume, expect};
-use crate::{Findings, Problem, Result, Subject, bitmaps, slot_pages, superblock, tree};
+use crate::{Findings, Problem, Result, Subject, bitmaps, coordination, slot_pages, superblock, tree};
 
 /// Reads and judges parts of a volume.
 pub struct Checker(Volume);
@@ -148,6 +148,11 @@ impl Checker {
     /// Checks the ledger of `slot`, and its `counters`. Its tenant need not be at rest. `None` if it cannot be told yet.
     pub async fn slot(&self, slot: Slot, counters: &[BlockAddr]) -> Result<Option<Findings>> {
         slot_pages::check(&self.0, slot, counters).await
+    }
+
+    /// Checks the view, the table of bad sectors, the keepers' records, and each slot's control sector and journal head.
+    pub async fn coordination(&self) -> Result<Findings> {
+        coordination::check(&self.0).await
     }
 
     /// Checks that the superblock and its copy can be read, and agree.

@@ -68,6 +68,9 @@ pub async fn take_step(fs: &Fs, start: FileId, step: Step) -> Result<Outcome> {
         Step::QuotaFile => outcome.own = scrub.nameless(scrub.quota_file().await).await?,
         Step::TrashFile => outcome.own = scrub.nameless(scrub.trash_file().await).await?,
         Step::Slots(from) => outcome.own = scrub.slots(from).await?,
+        Step::Coordination => {
+            scrub.report(&mut outcome.own, &scrub.checker().coordination().await.map_err(failure)?)
+        }
     }
     outcome.unverified_bytes = scrub.blocks_unverified.get() * BLOCK_BYTES as u64;
     outcome.bytes = scrub.blocks_read.get() * BLOCK_BYTES as u64;

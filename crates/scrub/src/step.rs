@@ -30,6 +30,8 @@ pub enum Step {
     TrashFile,
     /// Check the ledgers and the quota counters of some slots, from this one on.
     Slots(Slot),
+    /// Check the sectors through which the nodes coordinate.
+    Coordination,
 }
 
 /// What a step has found, and what is to follow.

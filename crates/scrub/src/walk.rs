@@ -93,6 +93,7 @@ impl Walk {
         if let Some(files) = outcome.volume_files {
             self.tally.expected_files = Some(files);
             self.pending.push((Step::Groups(GroupId(0)), None));
+            self.pending.push((Step::Coordination, None));
             self.pending.push((Step::Slots(Slot(0)), None));
             self.pending.push((Step::QuotaFile, Some("/(the quota file)".to_owned())));
             self.pending.push((Step::TrashFile, Some("/(the trash file)".to_owned())));

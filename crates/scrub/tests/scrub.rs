@@ -261,3 +261,78 @@ fn a_directory_that_is_spoilt_before_its_entries_are_checked_is_not_passed_over(
         assert_eq!(walk.skipped.len() + walk.damage.len(), 1);
     });
 }
+
+/// A place in each kind of thing that the volume holds, once it has a quota and a trash.
+fn one_of_each_kind(specimen: &Specimen) -> Vec<(&'static str, u64)> {
+    let (layout, free) = (specimen.superblock(), Slot(specimen.superblock().open_slots - 1));
+    let root = specimen.block(layout.root().block());
+    let (quotas, trash) = (root.inode().quota_file().unwrap(), root.inode().trash_file().unwrap());
+    let bin = allmend_format::trash::decode_bin(specimen.block(trash.block()).node().item(0).1).unwrap();
+    let leaf = |path| specimen.block(specimen.file(path).block()).node().child(0).addr();
+    let frame = specimen.file("/frames/second");
+    let group = layout.group_of(frame.block().into()).unwrap();
+    let blocks = [
+        ("the superblock", BlockAddr(0)),
+        ("its copy", layout.copy_addr()),
+        ("the root", root.addr()),
+        ("a directory", specimen.file("/deep").block()),
+        ("a leaf of names", leaf("/wide")),
+        ("a leaf of mappings", leaf("/frames/patchy")),
+        ("a small file", specimen.file("/docs/note").block()),
+        ("a symbolic link", specimen.file("/docs/link").block()),
+        ("data", first_mapping(specimen, frame).extent.start),
+        ("a group's header", layout.group_header(group)),
+        ("a bitmap", layout.bitmap(group, 0)),
+        ("a ledger", layout.ledger_page(free, 0)),
+        ("the quota file", quotas.block()),
+        ("counters", first_mapping(specimen, quotas).extent.start + u64::from(free.0)),
+        ("the trash file", trash.block()),
+        ("a bin", bin.block()),
+        ("a file in the trash", specimen.file("/frames/first").block()),
+        ("its data", first_mapping(specimen, specimen.file("/frames/first")).extent.start),
+    ];
+    let sectors = [
+        ("a control sector", layout.control_offset(free)),
+        ("a journal's head", layout.journal_head_offset(free)),
+        ("a page of the view", layout.view_offset(1)),
+        ("the table of bad sectors", layout.remap_table_offset()),
+    ];
+    blocks.into_iter().map(|(kind, addr)| (kind, addr.offset())).chain(sectors).collect()
+}
+
+#[test]
+fn a_flipped_bit_or_an_unreadable_sector_of_any_kind_is_found_by_both_tools() {
+    for is_flipped in [true, false] {
+        let try_kind = |number: &usize| {
+            Specimen::with(Image::unmounted(), 0, async |specimen| {
+                let fs = specimen.mount().await.unwrap();
+                let keep_all = allmend_fs::PolicyChange { keep_seconds: None, min_age_seconds: Some(0) };
+                fs.enable_trash(fs.root(), keep_all).await.unwrap();
+                fs.unlink(specimen.file("/frames"), b"first").await.unwrap();
+                sleep(Duration::from_secs(5)).await;
+                let walk = scrub(&fs, fs.root()).await;
+                assert!(walk.damage.is_empty() && walk.skipped.is_empty());
+                let Some(&(kind, offset)) = one_of_each_kind(specimen).get(*number) else { return false };
+                let spoil = |is_spoilt: bool| match is_flipped {
+                    true => specimen.disk.poke(offset + 9, &[specimen.disk.peek(offset + 9, 1)[0] ^ 1]),
+                    false => {
+                        let bad =
+                            is_spoilt.then_some(BadRange { offset, bytes: 512, reads: true, writes: false });
+                        specimen
+                            .disk
+                            .set_faults(Faults { bad_ranges: Vec::from_iter(bad), ..Faults::default() });
+                    }
+                };
+                spoil(true);
+                assert!(!scrub(&fs, fs.root()).await.damage.is_empty(), "a scrub has passed {kind}");
+                spoil(false);
+                fs.unmount().await.unwrap();
+                assert!(specimen.check_data().await.unwrap().is_clean(), "{kind} is still damaged");
+                spoil(true);
+                assert!(!specimen.check_data().await.unwrap().is_clean(), "fsck has passed {kind}");
+                true
+            })
+        };
+        assert_eq!((0..).take_while(try_kind).count(), 22);
+    }
+}
