@@ -239,12 +239,14 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 ### Fixed
 
 - [A crash left synced blocks without checksums](bugs/a-crash-left-synced-blocks-without-sums.md)
+- [Pages that end in their own CRC32C look alike](bugs/pages-with-their-own-sums-look-alike.md)
 - [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)
 - [A job went on without the lock or the stores that it had inherited](bugs/a-job-outlived-an-inherited-lock.md)
 - [A barred script's `su` went on without the lock](bugs/a-barred-scripts-su-went-on.md)
 - [A job was barred for a lock that it had let go](bugs/a-released-lock-barred-its-job.md)
 - [A node that had just stopped read around its own write](bugs/a-stopped-node-read-around-its-own-write.md)
 - [A punch stored a garbled read, and gave it a checksum](bugs/a-punch-stored-a-garbled-read.md)
+- [A repair dropped a file's checksums, and showed another file's bytes](bugs/a-repair-dropped-every-sum-of-a-file.md)
 - [A full thin disk raised no alert, and other faults of the operator's tools](bugs/small-faults-of-the-tools.md)
 - [A report of `fsck` left out files to restore, and named deleted ones](bugs/a-report-named-the-wrong-files.md)
 - [A lost write of an inode gave a small file's old bytes](bugs/a-lost-write-of-an-inode-gave-old-bytes.md)

@@ -52,7 +52,7 @@ These were found by thinking each case through, before any test ran.
 - **Damage must not get a new sum:** by a partial write, an append, a truncate, a hole's edge, or a scrub that finds it lifted. Each reads and verifies first.
 - **Readable is not durable.** A failed write may leave bytes in the disk's cache, so the scrub flushes before it commits what it has summed.
 - **A handoff admits readers** while it changes the tree. They waited only for buffers, and now for held sums too.
-- **A repair that copies blocks which two files share** gives one of them the other's bytes. Its sums are kept, so that one fails and the other reads. Sums from a leaf of the wrong version are dropped.
+- **A repair that copies blocks which two files share** gives one of them the other's bytes. Its sums are kept, so that one fails and the other reads. Sums from a leaf of the wrong version are dropped, [unless mappings are old too](../bugs/a-repair-dropped-every-sum-of-a-file.md).
 
 **Not foreseen:** a sync of 24 MiB now commits 26 KiB, so on a full thin disk it uses the journal's reserve. A test's set-up had relied on its not doing so.
 

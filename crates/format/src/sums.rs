@@ -143,6 +143,12 @@ impl Sums {
     }
 }
 
+/// Whether a block of `data` ends in its own CRC32C. All such blocks have one sum, which so cannot tell them apart.
+pub fn has_self_summed_block(data: &[u8]) -> bool {
+    const RESIDUE: u32 = 0x4867_4bc7;
+    data.chunks(BLOCK_BYTES).any(|block| checksum(block) == RESIDUE)
+}
+
 /// What each block of `data` has under the `size`.
 fn within_size(index: u64, data: &[u8], size: u64) -> impl Iterator<Item = &[u8]> {
     let bytes = size.saturating_sub(index * BLOCK_BYTES as u64).min(data.len() as u64);

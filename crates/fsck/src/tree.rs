@@ -22,6 +22,9 @@ pub(crate) trait Visitor {
     /// A node below the root has been entered.
     fn node(&mut self, _addr: BlockAddr) {}
 
+    /// The node that has `keys` is not the version that it should be.
+    fn outdated(&mut self, _keys: &RangeInclusive<u64>) {}
+
     /// The next item.
     fn item(&mut self, key: u64, value: &[u8]);
 
@@ -89,6 +92,7 @@ fn admit(
     // A node of another version is still the best account of its keys that there is.
     let (found, wanted, above) = (block.version(), child.version(), parent.version());
     if found != wanted || found > above {
+        visitor.outdated(keys);
         visitor.flaw(
             Problem::TreeVersion,
             format_args!("tree node {addr} has version {found}; its parent, at {above}, expects {wanted}"),

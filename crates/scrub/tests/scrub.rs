@@ -8,7 +8,8 @@ use allmend_env::sim::{self, Fault, Host};
 use allmend_env::sleep;
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::item::Mapping;
-use allmend_format::{BlockAddr, FileId, GroupId, Slot};
+use allmend_format::remap::RemapTable;
+use allmend_format::{BlockAddr, FileId, GroupId, InSector, Slot};
 use allmend_fs::{Fs, Lookup};
 use allmend_fsck::Problem;
 use allmend_scrub::{Outcome, Step, Walk, take_step};
@@ -305,6 +306,9 @@ fn a_flipped_bit_or_an_unreadable_sector_of_any_kind_is_found_by_both_tools() {
     for is_flipped in [true, false] {
         let try_kind = |number: &usize| {
             Specimen::with(Image::unmounted(), 0, async |specimen| {
+                // Until it has been written, whatever lies there stands for an empty table.
+                let (layout, table) = (specimen.superblock(), RemapTable::default());
+                specimen.disk.poke(layout.remap_table_offset(), &table.encode(layout.volume, 0));
                 let fs = specimen.mount().await.unwrap();
                 let keep_all = allmend_fs::PolicyChange { keep_seconds: None, min_age_seconds: Some(0) };
                 fs.enable_trash(fs.root(), keep_all).await.unwrap();

@@ -2,7 +2,7 @@
 
 use allmend_env::failpoint;
 use allmend_format::item::Mapping;
-use allmend_format::sums::{Sum, Sums};
+use allmend_format::sums::{Sum, Sums, has_self_summed_block};
 use allmend_format::{Extent, Feature};
 use allmend_journal::Promise;
 use bytes::Bytes;
@@ -130,9 +130,17 @@ impl Fs {
         promise: Option<&Promise>,
     ) -> Result<()> {
         // Every write must have ended before the failure of one lets their blocks go back to the pool.
-        let write = async |(offset, data): &(u64, Bytes)| match promise {
-            Some(promise) => promise.keep(data.len(), || self.disk.write(*offset, data.clone())).await,
-            None => self.disk.write(*offset, data.clone()).await,
+        let write = async |(offset, data): &(u64, Bytes)| {
+            let send = || async {
+                match has_self_summed_block(data) {
+                    true => Box::pin(self.disk.write_and_verify(*offset, data.clone())).await,
+                    false => self.disk.write(*offset, data.clone()).await,
+                }
+            };
+            match promise {
+                Some(promise) => promise.keep(data.len(), send).await,
+                None => send().await,
+            }
         };
         let outcomes = join_all(writes.iter().map(write)).await;
         if outcomes.contains(&Err(allmend_device::Error::NoSpace)) {

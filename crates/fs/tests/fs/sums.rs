@@ -206,6 +206,63 @@ fn a_small_file_whose_inode_the_disk_does_not_keep_has_its_new_bytes() {
     }
 }
 
+/// Overwrites the second of two pages that end in their own CRC32C. The disk loses that write, or puts it on the first.
+fn misdirect_a_self_summed_page(hits_the_first: bool) {
+    let page = |seed| {
+        let body = noise(seed, BLOCK - 4);
+        [&body[..], &allmend_format::checksum(&body).to_le_bytes()].concat()
+    };
+    on_volume(VOLUME_BYTES, async |rig| {
+        let (writer, reader) = (rig.mount().await, rig.mount().await);
+        let file = writer
+            .run(async move |fs| put(fs, fs.root(), "table", &[page(1), page(2)].concat()).await.unwrap())
+            .await;
+        let (offset, to) = (locate(rig, &page(2)), hits_the_first.then(|| locate(rig, &page(1))));
+        rig.disk.set_faults(Faults {
+            stray_ranges: vec![StrayRange { offset, bytes: BLOCK, to }],
+            ..Faults::default()
+        });
+        let write = writer.run(async move |fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            fs.write(&handle, WriteAt::Offset(BLOCK), &page(3)).await.unwrap();
+            fs.flush(&handle).await.unwrap();
+        });
+        write.await;
+        let read =
+            reader.run(async move |fs| fs.read(&fs.open(file).await.unwrap().0, 0, 1 << 20).await).await;
+        assert!(read.ok().is_none_or(|bytes| bytes == [page(1), page(3)].concat()), "a wrong page was read");
+    });
+}
+
+#[test]
+fn a_lost_write_of_a_page_that_ends_in_its_own_sum_gives_no_old_page() {
+    misdirect_a_self_summed_page(false);
+}
+
+#[test]
+fn nor_does_a_misplaced_one_pass_for_its_victim() {
+    allmend_env::known_bug("pages-with-their-own-sums-look-alike", "a wrong page", || {
+        misdirect_a_self_summed_page(true)
+    });
+}
+
+#[test]
+fn an_inode_that_the_disk_takes_back_after_showing_it_gives_no_old_bytes() {
+    allmend_env::known_bug("a-lost-write-of-an-inode-gave-old-bytes", "old bytes were read", || {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let node = rig.mount().await;
+            let file = node.run(async |fs| put(fs, fs.root(), "shot", b"old").await.unwrap()).await;
+            rig.unmount(&node).await;
+            let (old, node) = (rig.disk.peek(file.block().offset(), BLOCK as usize), rig.mount().await);
+            node.run(async move |fs| truncate(fs, file, 0).await.unwrap()).await;
+            rig.unmount(&node).await;
+            rig.disk.poke(file.block().offset(), &old);
+            let size = rig.mount().await.run(async move |fs| fs.getattr(file).await.map(|it| it.size)).await;
+            assert!(!matches!(size, Ok(3)), "old bytes were read");
+        });
+    });
+}
+
 #[test]
 fn only_an_overwrite_of_all_of_a_damaged_block_gives_it_a_new_sum() {
     on_volume(VOLUME_BYTES, async |rig| {

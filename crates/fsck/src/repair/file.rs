@@ -4,6 +4,7 @@
 //! becomes a hole, blocks that two files share are copied, and a name that is taken gets a suffix.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use allmend_format::inode::{FileKind, Flag, Inode, SIZE_MAX};
 use allmend_format::item::{CONTENT, DirEntry, Mapping, NAME_BYTES_MAX};
@@ -51,8 +52,14 @@ pub(super) async fn rebuild(
     let of_tree = [Problem::BadBlock, Problem::TreeOrder, Problem::TreeVersion, Problem::BadItem];
     draft.changed |= of_tree.iter().any(|problem| flaws.has(*problem));
     if flaws.has(Problem::TreeVersion) {
-        // They may be older than the data, and would then fail bytes that are right.
-        draft.sums.clear();
+        let mut outdated = Outdated::default();
+        tree::walk(volume, &block, &mut outdated).await?;
+        // An old sum would fail bytes that are right. But an old mapping may lead to another file's, and only sums show that.
+        if !outdated.0.iter().any(|keys| CONTENT.contains(keys.start())) {
+            draft
+                .sums
+                .retain(|sums| !outdated.0.iter().any(|keys| keys.contains(&Sums::key(sums.blocks().start))));
+        }
     }
 
     for entry in std::mem::take(&mut draft.unfiled).into_iter().chain(additions) {
@@ -73,6 +80,18 @@ pub(super) async fn rebuild(
     let data_blocks: u64 = draft.mappings.iter().map(|mapping| mapping.extent.blocks).sum();
     block.inode_mut().blocks = (draft.nodes + data_blocks).into();
     Ok(Some(block))
+}
+
+/// The keys of those nodes of a tree whose last write was lost.
+#[derive(Default)]
+struct Outdated(Vec<RangeInclusive<u64>>);
+
+impl tree::Visitor for Outdated {
+    fn outdated(&mut self, keys: &RangeInclusive<u64>) {
+        self.0.push(keys.clone());
+    }
+
+    fn item(&mut self, _key: u64, _value: &[u8]) {}
 }
 
 /// A file's items, in memory.

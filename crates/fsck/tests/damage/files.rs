@@ -72,6 +72,27 @@ fn a_lost_write_of_a_tree_node_is_noticed() {
 }
 
 #[test]
+fn its_repair_shows_nobody_what_a_reused_block_holds() {
+    Specimen::with(Image::unmounted(), 0, async |specimen| {
+        let leaf = first_child(specimen, "/frames/patchy");
+        let written = specimen.edit(leaf, |node| {
+            node.set_version(node.version() - 1);
+            let decode =
+                |(key, value)| allmend_format::item::Mapping::decode(key, value, specimen.superblock()).ok();
+            node.node().items(0).filter_map(decode).find(|mapping| mapping.written).unwrap()
+        });
+        specimen.disk.poke(written.extent.start.offset(), b"another user's");
+        assert!(specimen.repair().await.unwrap().is_sound());
+        let fs = specimen.mount().await.unwrap();
+        let handle = fs.open(specimen.file("/frames/patchy")).await.unwrap().0;
+        assert!(matches!(
+            fs.read(&handle, written.index * 4096, 99).await,
+            Err(allmend_fs::Error::BadSum { .. })
+        ));
+    });
+}
+
+#[test]
 fn a_node_with_keys_that_belong_to_another_is_noticed() {
     let tree = mended(&[TreeOrder, BlockCount, Leaked, Totals], |s| {
         s.edit(s.inode("/frames/patchy"), |root| {
