@@ -257,6 +257,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A barred job's read said `EPERM` for `EIO`](bugs/a-barred-jobs-read-said-eperm.md)
 - [A hand-over stood for ten seconds, and was refused](bugs/a-hand-over-stood-for-ten-seconds.md)
 - [A successor that was fenced while it took over did not end](bugs/a-fenced-successor-did-not-end.md)
+- [Before Linux 6.9 a takeover failed reads, and kept killed jobs waiting](bugs/old-kernels-lost-requests-in-a-takeover.md)
+- [A successor served a disk that had been put back to a snapshot](bugs/a-successor-served-a-disk-that-was-put-back.md)
 - [A successor or a waiting call missed what only memory had](bugs/what-a-successor-did-not-know.md)
 - [An early fence failed jobs that a plain mount would have kept](bugs/an-early-fence-cost-jobs.md)
 - [A successor gave up over what would have passed](bugs/a-successor-gave-up-too-soon.md)

@@ -30,7 +30,8 @@ A watchdog that knows of a fence also kills a node that runs on for 10 s without
 
 ## Cost
 
-An append to a file that an upgrading node has open waits for that upgrade. A recovery can take 0.1 s longer if the dead node's watchdog does not answer. After a fence the successor has one size to lower for each file that is open for reading.
+An append to a file that an upgrading node has open waits for that upgrade. A recovery can take 0.1 s longer if the dead node's watchdog does not answer. After a fence the successor has one size to lower for each file that is open for reading:
+with 8,000 of them a takeover took 4.1 s and not 1.4 s, in one run of a debug build. Until then `statx` with `AT_STATX_DONT_SYNC` shows the hiding size.
 
 ## What is left
 

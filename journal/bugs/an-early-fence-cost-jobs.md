@@ -13,7 +13,7 @@ With `--rejoin`, a pause of 0.35 s or a cut of 0.4 s fenced a node. Every job th
 ## Fix
 
 A node asks for the early fence only while no job holds a lock or a page that it can dirty, and jobs do not keep making changes (`succession/patience.rs`). The heartbeat already states the patience, so older peers heed this.
-It also asks for the whole time while it hands over, and so does the trustee of a very large estate: half a million locks had stopped their threads for long enough to get them fenced.
+It also asks for the whole time while it hands over or leaves, and so does the trustee of a very large estate: half a million locks had stopped their threads for long enough to get them fenced.
 
 To keep a fenced node's locks for its successor was not built. It would save neither stores nor writes.
 

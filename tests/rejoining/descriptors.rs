@@ -116,3 +116,25 @@ fn a_signal_ends_a_wait_for_a_lock_though_it_came_before_the_call_was_admitted()
     holder.expect(&[]);
     rig.finish();
 }
+
+#[test]
+fn on_the_oldest_kernel_too_a_killed_job_ends_while_there_is_no_node() {
+    let rig = Rig::new(&["--oldest-kernel"]);
+    rig.put("file", "bytes");
+    let job = rig.job("os.open('file', os.O_RDONLY); pause()");
+    without_a_node(&rig, || kill_unreaped(job.pid()));
+    expect_nothing_left(rig);
+}
+
+#[test]
+fn on_the_oldest_kernel_no_kill_fails_a_read() {
+    let rig = Rig::new(&["--oldest-kernel"]);
+    rig.put("file", "bytes");
+    let read = "fd = os.open('file', os.O_RDONLY); say('at half')
+while not os.path.exists(f'{GO}.half'): assert all(os.pread(fd, 9, 0) == b'bytes' for _ in range(99))
+say('done')";
+    let jobs = [read; 3].map(|script| rig.job(script));
+    (0..8).for_each(|_| rig.renew(Fault::Kill));
+    jobs.iter().for_each(|job| job.expect(&["done"]));
+    rig.finish();
+}

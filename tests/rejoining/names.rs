@@ -34,3 +34,19 @@ for end in '', '2': attempt('reach', lambda: socket.socket(socket.AF_UNIX).conne
     job.expect(&["reach: None"; 2]);
     rig.finish();
 }
+
+#[test]
+fn a_directory_can_be_renamed_after_two_kills_in_one_rename() {
+    let rig = Rig::new(&[]);
+    rig.shell("mkdir -p 1/x/shot 1/y");
+    let job = rig.job("pause(); attempt('there', lambda: os.rename('x/shot', 'y/shot'))");
+    let mount = rig.node(0);
+    rig.set_failpoints("fs.move.before_announcing hold");
+    job.go("half");
+    mount.wait_for_failpoint("fs.move.before_announcing");
+    rig.replace_node(Fault::Kill, || mount.set_later_failpoints("fuse.follow.begin hold"));
+    job.expect(&["there: EIO"]);
+    rig.renew(Fault::Kill);
+    wait_until("the rename", || std::fs::rename(rig.path(0, "y/shot"), rig.path(0, "x/shot")).is_ok());
+    rig.finish();
+}

@@ -96,3 +96,21 @@ fn a_node_that_hangs_is_replaced_once_it_has_been_fenced() {
     assert_ne!(rig.fences(), 0);
     rig.finish();
 }
+
+#[test]
+fn no_successor_serves_a_disk_that_has_been_put_back() {
+    let rig = Rig::new(&[]);
+    [1, 2].iter().for_each(|index| rig.node(*index).leave());
+    let copy = |from: &str, to: &str| {
+        rig.disk().terminate();
+        rig.shell(&format!("cd {}; rm -rf {to}; cp -r --sparse=always {from} {to}", rig.dir().display()));
+        rig.start_disk();
+    };
+    copy("disk", "snapshot");
+    // A lock waits for a heartbeat.
+    rig.shell("flock 0/frame true");
+    rig.end_node(Fault::Kill, || copy("snapshot", "disk"));
+    rig.node(0).wait_for_log("put back to a snapshot");
+    assert_eq!(rig.node(0).wait().code(), Some(1));
+    wait_until("a dead mount", || error_at(&rig) == Some(Errno::NOTCONN));
+}

@@ -35,6 +35,7 @@ pub use cluster::Cluster;
 pub use config::{Config, Timing};
 pub use error::{Error, Gone, Stopped};
 pub use latest::{Ended, Follower};
+pub use liveness::last_beat::LastBeat;
 pub use membership::doorstep::wait_for_peers;
 pub use peers::{Channel, Visit, fuzz_peer_bytes};
 pub use recovery::Replay;

@@ -133,7 +133,7 @@ impl Session {
         if let Some((link, watchdog)) = link.as_ref().zip(watchdog.as_ref().ok()) {
             let gate = watchdog.gate.iter().map(|gate| gate.0.as_fd());
             let descriptors = Vec::from_iter([device.as_fd()].into_iter().chain(gate));
-            link.keep_tables(&adapter, &mountpoint, None, &first_request, options).await?;
+            link.keep_tables((&adapter, &device), &mountpoint, None, &first_request, options).await?;
             link.has_mounted(&adapter, &mountpoint, &first_request, options, &descriptors)?;
             link.begin_serving(&adapter);
         }
@@ -156,7 +156,7 @@ impl Session {
         // To drop it would end the connection.
         let watchdog = ManuallyDrop::new(watchdog);
         let adapter = Adapter::showing(root, options.birth_times, fs, device.clone(), features);
-        link.keep_tables(&adapter, &mountpoint, Some(tables), &first_request, options).await?;
+        link.keep_tables((&adapter, &device), &mountpoint, Some(tables), &first_request, options).await?;
         let number = |request: &Bytes| Some(InHeader::read_from_prefix(request).ok()?.0.unique);
         let unanswered = Vec::from_iter(held.iter().filter_map(number));
         let requests = read_requests(&adapter, &device, held);
@@ -231,6 +231,9 @@ impl Session {
                     Err(reason) => link.refuse(reason),
                 }
             }
+            // Leaving can keep this thread for long. The heartbeat is not waited for, since the disk may be away.
+            let mut patience = pin!(futures::future::maybe_done(adapter.fs().cluster().ask_for_patience()));
+            _ = futures::poll!(&mut patience);
             let (was_mounted, may_have_stores) = (!adapter.is_unmounted(), adapter.may_lack_stores());
             if let Some(gate) = watchdog.as_ref().and_then(|it| it.gate.as_ref()).filter(|_| !was_mounted) {
                 // After `umount -f` nothing else keeps a `splice` from old pages and old ends.

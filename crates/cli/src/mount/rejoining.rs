@@ -96,7 +96,7 @@ impl Args {
             allmend_env::failpoint("mount.heir.before_join").await;
             let mut has_said = false;
             loop {
-                match self.join(reached.take(), volume, &config).await {
+                match self.join(link, reached.take(), volume, &config).await {
                     Err(error) if may_pass(&error, link) => {
                         if !std::mem::replace(&mut has_said, true) {
                             tracing::warn!("calls on {} wait: {error:#}", self.dir.display());
@@ -122,12 +122,23 @@ impl Args {
     }
 
     /// One try, through the disk that has been `reached` or else a new session.
-    async fn join(&self, reached: Option<Disk>, volume: VolumeId, config: &Config) -> Result<Rc<Fs>> {
+    async fn join(
+        &self,
+        link: &Link,
+        reached: Option<Disk>,
+        volume: VolumeId,
+        config: &Config,
+    ) -> Result<Rc<Fs>> {
         let disk = match reached {
             Some(disk) => disk,
             None => {
                 let (disk, superblock) = self.await_disk().await;
                 self.expect_same(&superblock, volume)?;
+                if let Some(beat) = link.last_beat()
+                    && beat.is_undone(&disk, &superblock).await
+                {
+                    return Err(allmend_cluster::Stopped::RolledBack.into());
+                }
                 wait_for_peers(&disk, &superblock, &config.cluster).await?;
                 disk
             }

@@ -32,6 +32,9 @@ const LATE: usize = 64;
 /// How many of those there can be.
 pub const LATE_MAX: usize = 256;
 
+/// Where the rest of it takes the start of each request that is being read, if the kernel would not send that again.
+const INBOX: usize = LATE + LATE_MAX;
+
 /// The words in a record and the records in a table, in the order of the fields of [`Tables`].
 const SHAPES: [(usize, usize); 5] =
     [(inodes::WORDS, 1 << 24), (8, OPEN_MAX), (1, OPEN_MAX), (2, OPEN_MAX), (notes::WORDS, 1 << 20)];
@@ -68,6 +71,12 @@ pub enum Field {
     Hiders,
     /// The server in the high half, and its watchdog in the low.
     Watchdog,
+    /// The key in the last heartbeat that the disk has confirmed. Zero while the next two are being changed to another node's.
+    BeatKey,
+    /// Its writer's generation in the high half, and slot in the low.
+    BeatNode,
+    /// Its count.
+    BeatCount,
 }
 
 /// The header, which any thread or forked process may use.
@@ -88,6 +97,12 @@ impl Header {
     /// For a word that two processes change.
     pub fn word(self, field: Field) -> &'static AtomicU64 {
         &self.0[field as usize]
+    }
+
+    /// Where the kernel itself puts the start of a request, so that no kill can come before it is kept. Its first word is
+    /// zero while it is empty.
+    pub fn inbox(self) -> &'static [AtomicU64] {
+        &self.0[INBOX..]
     }
 
     /// The exceptions to [`Field::PagesWentInTime`], with zeros between them. Once that is set, they only get fewer.

@@ -2,7 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use super::{Record, Table, Tables};
+use zerocopy::IntoBytes;
+
+use super::{Field, Record, Table, Tables};
+use crate::protocol::abi::Opcode;
+use crate::protocol::request::Request;
 
 pub(super) const WORDS: usize = 512;
 
@@ -93,6 +97,18 @@ impl Tables {
     pub fn note(&self, note: Note) -> Vec<u8> {
         let index = self.notes.borrow();
         index.notes.get(&note.name()).into_iter().flatten().flat_map(|chunk| chunk.bytes(BYTES)).collect()
+    }
+
+    /// Keeps a copy of a request that the kernel would not send again, unless it has one or gets no reply.
+    pub fn keep_request(&self, request: &Request) {
+        let unique = request.header.unique;
+        let is_kept = self.notes.borrow().notes.contains_key(&Note::Request(unique).name());
+        if !is_kept
+            && !matches!(request.opcode(), Some(Opcode::Forget | Opcode::BatchForget | Opcode::Interrupt))
+        {
+            self.header.set(Field::LastRequest, unique.max(self.header.get(Field::LastRequest)));
+            self.write_note(Note::Request(unique), &[request.header.as_bytes(), request.rest()].concat());
+        }
     }
 
     /// The numbers of the requests that have notes, oldest first.

@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 pub mod board;
+mod copies;
 mod held_pages;
 pub mod notifier;
 mod order;
@@ -29,6 +30,7 @@ use std::sync::{Arc, LazyLock};
 use allmend_fuse::protocol::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use allmend_fuse::protocol::notification::Notification;
 use allmend_fuse::protocol::reply::Reply;
+use allmend_fuse::tables::{Note, Tables};
 use allmend_fuse::{
     Buffer, Check, Credentials, Holding, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Transfer,
     Walker, Write, WriteCall,
@@ -118,6 +120,16 @@ impl Device {
         self.requests.allow_threads(Means { device, offers: offers.clone(), note_request });
     }
 
+    /// Keeps each request in `tables` from now on, from its read until its reply.
+    pub fn keep_copies(&self, tables: &Rc<Tables>) {
+        copies::empty_inbox(tables);
+        _ = self.requests.copies.set(tables.clone());
+    }
+
+    fn drop_copy(&self, unique: u64) {
+        self.requests.copies.get().inspect(|tables| tables.write_note(Note::Request(unique), &[]));
+    }
+
     /// Whether all requests have come from one thread lately.
     pub fn has_one_caller(&self) -> bool {
         self.requests.has_one_caller()
@@ -144,7 +156,8 @@ impl AsFd for Device {
 impl Kernel for Device {
     fn reply(&self, unique: u64, reply: Result<Reply, Errno>) {
         if let Ok(Reply::Pieces(pieces)) = reply {
-            return senders::send(&self.fd, &self.requests, unique, pieces);
+            senders::send(&self.fd, &self.requests, unique, pieces);
+            return self.drop_copy(unique);
         }
         let (head, timeouts, [first, second]) = reply.as_ref().unwrap_or(&Reply::Empty).parts();
         let mut parts = [part(&[]), part(head), self.timeouts.publish(timeouts), part(first), part(second)];
@@ -152,6 +165,7 @@ impl Kernel for Device {
         let header = OutHeader::before(parts.iter().map(|part| part.iov_len).sum(), error, unique);
         parts[0] = part(header.as_bytes());
         write_reply(&self.fd, &parts);
+        self.drop_copy(unique);
     }
 
     fn expire_attributes(&self, inode: NodeId) -> bool {

@@ -16,6 +16,7 @@ use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep_until};
 use allmend_fuse::protocol::abi::{InHeader, Opcode, REQUEST_BYTES_MAX};
+use allmend_fuse::tables::Tables;
 use bytes::Bytes;
 use rustix::buffer::spare_capacity;
 use rustix::event::PollFlags;
@@ -48,6 +49,8 @@ pub struct Requests {
     wants_spell: Cell<bool>,
     spell: RefCell<Option<Arc<Spell>>>,
     review_at: Cell<Instant>,
+    /// Set if each request must be kept there until its reply.
+    pub copies: OnceCell<Rc<Tables>>,
 }
 
 impl Requests {
@@ -65,6 +68,7 @@ impl Requests {
             wants_spell,
             spell,
             review_at,
+            copies: OnceCell::new(),
         };
         requests.watched()?;
         Ok(requests)
@@ -186,8 +190,10 @@ impl Requests {
     fn read(&self) -> Result<Bytes, Errno> {
         let buffer = &mut self.buffer.borrow_mut();
         make_room(buffer);
-        read_into(&self.device, buffer)?;
-        let request = self.noted(take_request(buffer));
+        let request = self.noted(match self.copies.get() {
+            Some(tables) => super::copies::read_and_keep(&self.device, buffer, tables)?,
+            None => read_into(&self.device, buffer).map(|()| take_request(buffer))?,
+        });
         self.spend(workload::cost_of_write(request.len()));
         Ok(request)
     }
@@ -232,11 +238,16 @@ pub fn make_room(buffer: &mut Vec<u8>) {
 /// Replaces what `buffer` holds with the next request. It fails with `AGAIN` if none waits, and `NODEV` if none will come.
 pub fn read_into(device: &OwnedFd, buffer: &mut Vec<u8>) -> Result<(), Errno> {
     buffer.clear();
+    finish_read(|| rustix::io::read(device, spare_capacity(buffer))).map(drop)
+}
+
+/// Repeats a `read` of the device until it has an outcome.
+pub fn finish_read(mut read: impl FnMut() -> Result<usize, Errno>) -> Result<usize, Errno> {
     loop {
-        match rustix::io::read(device, spare_capacity(buffer)) {
+        match read() {
             Err(Errno::INTR | Errno::NOENT) => {}
             Err(Errno::CONNABORTED) => return Err(Errno::NODEV),
-            outcome => return outcome.map(drop),
+            outcome => return outcome,
         }
     }
 }

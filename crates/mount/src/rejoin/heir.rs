@@ -129,22 +129,18 @@ impl Heir {
             kernel.resend_requests();
             return;
         }
+        self.device.keep_copies(&self.tables);
         let (noted, last) = (self.tables.noted_requests(), self.tables.header.get(Field::LastRequest));
         for unique in last.saturating_sub(NUMBERS_NEAR)..last + NUMBERS_NEAR {
             if noted.binary_search(&unique).is_err() {
                 kernel.refuse_read_requests(unique..unique + 1);
             }
         }
-        let copy = |unique| Some(self.tables.note(Note::Request(unique)).into());
-        self.held.borrow_mut().extend(noted.into_iter().map(copy));
+        noted.into_iter().for_each(|unique| self.hold(self.tables.note(Note::Request(unique)).into()));
     }
 
     /// Holds the requests that come. It returns if the file system is unmounted, and may be cancelled.
     pub async fn hold_requests(&self) {
-        // What this process read could not be had again if it ended.
-        while !self.kernel_resends && !self.device.is_cut_off() {
-            sleep(WATCHED_AFTER / 10).await;
-        }
         while let Ok(Some(request)) = self.device.receive().await {
             self.hold(request);
         }
@@ -165,7 +161,7 @@ impl Heir {
 
     /// Every request that an earlier node had read, and those that have come since.
     pub(crate) fn held_requests(&self) -> Vec<Bytes> {
-        while let Some(request) = self.kernel_resends.then(|| self.device.try_receive()).flatten() {
+        while let Some(request) = self.device.try_receive() {
             self.hold(request);
         }
         self.held.take().into_iter().flatten().collect()

@@ -7,7 +7,10 @@ use std::rc::Rc;
 use std::sync::atomic::AtomicU64;
 use std::time::Duration;
 
-use allmend_format::VolumeId;
+use allmend_cluster::LastBeat;
+use allmend_format::slot::ReservationKey;
+use allmend_format::{NodeId, Slot, VolumeId};
+use allmend_fs::Fs;
 use allmend_fuse::protocol::abi::{InHeader, InitIn};
 use allmend_fuse::tables::{Field, Header, Tables};
 use allmend_fuse::{Adapter, Precautions};
@@ -17,6 +20,7 @@ use super::channel::{Channel, Message, Mounted};
 use super::jobs::Barred;
 use super::memory;
 use crate::Options;
+use crate::device::Device;
 use crate::mountpoint::{Mountpoint, hold_namespace};
 use crate::watchdog::Relief;
 
@@ -129,7 +133,7 @@ impl Link {
     /// Has `adapter` keep the `tables`, or new ones, for the connection that began with `first_request`.
     pub(crate) async fn keep_tables(
         &self,
-        adapter: &Adapter,
+        (adapter, device): (&Adapter, &Device),
         mountpoint: &Mountpoint,
         tables: Option<Rc<Tables>>,
         first_request: &[u8],
@@ -139,9 +143,38 @@ impl Link {
             tables.or_else(|| Tables::open(self.memory).map(Rc::new)).ok_or_else(memory::other_layout)?;
         let Care { confirm_within, is_exported } = self.care;
         let kernel_resends = kernel_resends(first_request, options);
+        if !kernel_resends {
+            device.keep_copies(&tables);
+        }
+        self.note_heartbeats(adapter.fs());
         let jobs = Box::new(Barred::from_tables(tables.clone(), mountpoint.connection(), is_exported)?);
         adapter.keep_tables(tables, jobs, Precautions { confirm_within, is_exported, kernel_resends }).await;
         Ok(())
+    }
+
+    fn note_heartbeats(&self, fs: &Rc<Fs>) {
+        let (header, beating) = (self.header, Rc::downgrade(fs));
+        fs.cluster().on_lease_end(move |_, _| {
+            let Some(LastBeat { node, key, count }) =
+                beating.upgrade().and_then(|fs| fs.cluster().last_beat())
+            else {
+                return;
+            };
+            if header.get(Field::BeatKey) != key.0 {
+                header.set(Field::BeatKey, 0);
+            }
+            header.set(Field::BeatNode, u64::from(node.generation) << 32 | u64::from(node.slot.0));
+            header.set(Field::BeatCount, count);
+            header.set(Field::BeatKey, key.0);
+        });
+    }
+
+    /// That of the mount's earlier nodes.
+    pub fn last_beat(&self) -> Option<LastBeat> {
+        let [key, node, count] =
+            [Field::BeatKey, Field::BeatNode, Field::BeatCount].map(|it| self.header.get(it));
+        let node = NodeId { slot: Slot(node as u16), generation: (node >> 32) as u32 };
+        (key != 0).then_some(LastBeat { node, key: ReservationKey(key), count })
     }
 
     /// Gives the supervisor the mount that this node has made: its `device`, and then any gate.

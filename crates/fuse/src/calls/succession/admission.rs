@@ -11,14 +11,13 @@ use std::rc::Rc;
 
 use allmend_env::now;
 use rustix::io::Errno;
-use zerocopy::IntoBytes;
 
 use super::{Phase, Succession};
 use crate::calls::{Adapter, Answer};
 use crate::protocol::abi::{CopyIn, Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
-use crate::tables::{Field, Note, Record};
+use crate::tables::{Note, Record};
 
 /// The kernel adds this to the number of a request that it sends again (`FUSE_UNIQUE_RESEND`).
 pub const RESENT: u64 = 1 << 63;
@@ -100,13 +99,6 @@ impl Succession {
             self.change.notify_waiters();
         }
     }
-
-    /// Keeps a copy of a request that the kernel would not send again.
-    fn keep_copy(&self, request: &Request) {
-        let (header, unique) = (self.tables.header, request.header.unique);
-        header.set(Field::LastRequest, unique.max(header.get(Field::LastRequest)));
-        self.tables.write_note(Note::Request(unique), &[request.header.as_bytes(), request.rest()].concat());
-    }
 }
 
 impl Adapter {
@@ -128,7 +120,7 @@ impl Adapter {
             return (answer, None);
         }
         if !succession.precautions.kernel_resends {
-            succession.keep_copy(request);
+            succession.tables.keep_request(request);
         }
         let mut admitted =
             Admitted { succession: succession.clone(), unique, mark: Rc::default(), is_working: false };
