@@ -20,6 +20,9 @@ The same holds for the owner that a `chown` has set, by which a kernel judges a 
 
 A `chown` that must tell other nodes gives the new owner to its own kernel at the same time, whatever becomes of its caller. The `stat` by which a node does that needs no lock if it leaves the size alone (`Inode::lacks_only_rights`).
 
+A node that has been without its lease checks the size of every open file before its read gate opens again. So `splice` and asynchronous reads there no longer race the news.
+That holds up its reads for at most 3 s, since a file's lock may be with a dead node. A page fault past the old end passes no gate, and still gives `SIGBUS`.
+
 ## What was tried
 
 A killed caller is now [kept while the kernels are told](a-killed-change-reaches-its-own-kernel-late.md), which ends the bug unless a node or the disk is silent for longer than 0.4 s.
@@ -35,6 +38,7 @@ the kernel's attributes could then give a size that the file does not have yet, 
 
 `a_killed_writer_waits_for_a_slow_node_to_hear_of_its_extension` and `a_killed_truncate_that_is_held_up_has_its_extension_announced`, in `tests/recovery/killing.rs`.
 `a_killed_writers_extension_has_reached_every_kernel_when_it_is_reaped` there pauses the reader's node, and is expected to fail.
+`a_node_that_has_been_without_its_lease_shows_a_killed_writers_extension_before_it_has_heard_of_it` tests the gate.
 For the owner, `a_killed_chown_reaches_its_own_kernel_while_the_files_lock_is_held_up`.
 
 ## Cost

@@ -347,7 +347,7 @@ async fn let_reads_through(watchdog: Option<&Watchdog>, device: &Device, fs: &Fs
         _ = spawn_blocking(move || gate.allow_taken_reads()).await;
     }
     if let Some(gate) = gate
-        && let Err(error) = gate.let_reads_through(device, fs.cluster()).await
+        && let Err(error) = gate.let_reads_through(device, fs).await
     {
         fs.cluster().stop(format!("cannot serve the read gate: {error}"));
     }

@@ -210,19 +210,26 @@ impl Fs {
             let view = views.borrow_and_update().clone();
             let has_lost_one = before.gone_in(&view).next().is_some();
             before = view;
-            let Some(kernel) = self.kernel_cache().filter(|_| has_lost_one) else { continue };
-            let files: Vec<_> =
-                self.open_files.borrow().keys().copied().filter(|file| !file.is_directory()).collect();
-            let catch_up = async |file| {
-                if let Ok(attr) = self.getattr(file).await {
-                    kernel.extended(file, attr.size).await;
-                    kernel.given_away(attr).await;
-                }
-            };
-            let Some(_turn) = self.background_turn() else { return };
-            for batch in files.chunks(CATCH_UP_BATCH) {
-                join_all(batch.iter().copied().map(&catch_up)).await;
+            if has_lost_one {
+                self.catch_up_on_open_files().await;
             }
+        }
+    }
+
+    /// Gives the kernel the size and the owner of each open file, in case some news of them has not come.
+    pub async fn catch_up_on_open_files(&self) {
+        let Some(kernel) = self.kernel_cache() else { return };
+        let files: Vec<_> =
+            self.open_files.borrow().keys().copied().filter(|file| !file.is_directory()).collect();
+        let catch_up = async |file| {
+            if let Ok(attr) = self.getattr(file).await {
+                kernel.extended(file, attr.size).await;
+                kernel.given_away(attr).await;
+            }
+        };
+        let Some(_turn) = self.background_turn() else { return };
+        for batch in files.chunks(CATCH_UP_BATCH) {
+            join_all(batch.iter().copied().map(&catch_up)).await;
         }
     }
 }
