@@ -217,6 +217,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A lease is believed after a pause that the clock did not see](bugs/lease-outlives-a-hidden-pause.md)
 - [link said ENOENT of a file that has a name](bugs/link-misses-a-file-that-has-a-name.md)
 - [A lock on a directory excludes only its own node](bugs/locks-on-directories-stay-on-one-node.md)
+- [Waiters for a lock were overtaken](bugs/waiters-for-a-lock-were-overtaken.md)
 - [A file's new owner was refused a change through an old descriptor](bugs/new-owner-cannot-set-an-acl.md)
 - [The node's own `syncfs` made `umount` say `EBUSY`](bugs/own-syncfs-made-umount-fail.md)
 - [Pages stayed behind a busy one while their node was silent](bugs/pages-stay-behind-a-busy-one.md)

@@ -38,6 +38,9 @@ impl Protocols {
     /// The first in which a node says which removed files its programs hold.
     pub const HOLDERS: u16 = 12;
 
+    /// The first in which a node says who has waited longest in its line for an advisory lock.
+    pub const ELDERS: u16 = 12;
+
     /// The first in which one node adds up for all how full the volume is.
     pub const TREASURERS: u16 = 10;
 

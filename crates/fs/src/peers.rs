@@ -118,6 +118,9 @@ pub const OBSTACLE: Channel = Channel(30);
 /// Answer once none is and it is this waiter's turn. It has waited so long.
 pub const JOIN_LINE: Channel = Channel(46);
 
+/// Which waiter in your line is due, and would be kept out by this lock? For how long has he waited?
+pub const ELDER: Channel = Channel(232);
+
 /// That waiter has had its try, or has given up.
 pub const LEAVE_LINE: Channel = Channel(47);
 

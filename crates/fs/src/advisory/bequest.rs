@@ -178,7 +178,7 @@ impl Fs {
     ) -> Result<()> {
         let LockedFile { file, is_wal_index, ref claims } = *locked;
         let turn = self.take_lock(Lock::Advisory(file.block()).key(), Mode::Shared).await?;
-        let new = || Locked { table: Table::default(), is_wal_index, _turn: turn.pin() };
+        let new = || Locked { table: Table::default(), is_wal_index, turn: turn.pin().into() };
         self.advisory.files.borrow_mut().entry(file).or_insert_with(new);
         self.advisory.change(file, |table, quota| {
             for (number, claim) in claims {

@@ -6,6 +6,9 @@
 //!
 //! A waiter that is not called holds back nobody, as on Linux. If it did, a holder that wanted a second lock could
 //! deadlock with it. And a try waits for no lock, so a call always ends.
+//!
+//! Waiters follow a lock to its next node one at a time, so several nodes can have lines for it. Each line therefore keeps its
+//! node among those that are asked, and a waiter whose try finds an older one who is due goes to stand behind him.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -13,6 +16,7 @@ use std::ops::Bound;
 use std::rc::Rc;
 
 use allmend_env::{Instant, Pace};
+use allmend_locks::Pin;
 use tokio::sync::{Notify, oneshot};
 
 use super::quota::Quota;
@@ -21,11 +25,18 @@ use super::table::{Claim, Locker, Origin, Table, Ticket};
 /// When a wait began, and a number that tells it from the others.
 type Rank = (Instant, Ticket);
 
+/// [`Line::first_due`] looks at no more than so many who have been called, and as many who have not.
+const ELDERS_MAX: usize = 32;
+
 #[derive(Default)]
 pub(super) struct Line {
+    /// The pin on the file's turn, from the last lock that was held here.
+    pub turn: Cell<Option<Rc<Pin>>>,
     waiters: RefCell<BTreeMap<Rank, Waiter>>,
     /// The claims of those who have been called, each under a locker of its own.
     called: RefCell<(Table, Quota)>,
+    /// The same as they were made, by rank.
+    trying: RefCell<BTreeMap<Rank, (Claim, Origin)>>,
     /// Whether something has changed since the last pass over the waiters began, and whether one is under way.
     is_stale: Cell<bool>,
     is_passing: Cell<bool>,
@@ -97,13 +108,27 @@ impl Line {
         }
     }
 
+    /// The oldest waiter whom no lock here blocks, and whom `wanted` would: since when he has waited, and for what.
+    pub fn first_due(&self, wanted: &Claim, is_blocked: impl IsBlocked) -> Option<(Instant, Claim)> {
+        let (trying, waiters) = (self.trying.borrow(), self.waiters.borrow());
+        let called = trying.iter().map(|(rank, (claim, origin))| (rank.0, claim, *origin));
+        let others = waiters.iter().map(|(rank, waiter)| (rank.0, &waiter.claim, waiter.origin));
+        (called.take(ELDERS_MAX).chain(others.take(ELDERS_MAX)))
+            .filter(|&(_, claim, origin)| {
+                claim != wanted && claim.clashes_with(wanted) && !is_blocked(claim, origin)
+            })
+            .min_by_key(|(began, ..)| *began)
+            .map(|(began, claim, _)| (began, claim.clone()))
+    }
+
     fn call_if_clear(&self, rank: Rank, is_blocked: &impl IsBlocked) {
         let (mut waiters, (called, quota)) = (self.waiters.borrow_mut(), &mut *self.called.borrow_mut());
         let Waiter { claim, origin, .. } = &waiters[&rank];
         if is_blocked(claim, *origin) || called.obstacle(claim, Origin::Elsewhere).is_some() {
             return;
         }
-        let Waiter { claim, call, .. } = waiters.remove(&rank).expect("it has just been seen");
+        let Waiter { claim, origin, call } = waiters.remove(&rank).expect("it has just been seen");
+        self.trying.borrow_mut().insert(rank, (claim.clone(), origin));
         let locker = match claim.locker {
             Locker::Flock(_) => Locker::Flock(rank.1),
             Locker::Fcntl(_) => Locker::Fcntl(rank.1),
@@ -127,6 +152,7 @@ impl Drop for Place {
             // It held back nobody, but may have been the last.
             return self.line.changed.notify_one();
         }
+        self.line.trying.borrow_mut().remove(&self.rank);
         let (called, quota) = &mut *self.line.called.borrow_mut();
         called.close(self.rank.1, quota);
         self.line.note_change();

@@ -24,7 +24,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
-use allmend_env::{failpoint, reached};
+use allmend_env::{Instant, failpoint, reached};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode, Pin};
 use futures::future::join_all;
@@ -61,7 +61,7 @@ struct Locked {
     /// See [`wal_index`].
     is_wal_index: bool,
     /// The pin on the file's turn, which tells other nodes to ask this one.
-    _turn: Pin,
+    turn: Rc<Pin>,
 }
 
 /// Kept in a handle through which a lock was taken. Dropping it ends all such locks.
@@ -101,8 +101,14 @@ impl Handle {
     }
 }
 
-/// A lock in the way, and the node that has it if that is another.
-struct Obstacle(Claim, Option<NodeId>);
+/// What is in the way of a lock.
+struct Obstacle {
+    claim: Claim,
+    /// The node that has it, if that is another.
+    node: Option<NodeId>,
+    /// False if it is an older waiter's.
+    is_held: bool,
+}
 
 fn obstacle_in(table: &Table, is_wal_index: bool, wanted: &Claim, origin: Origin) -> Option<Claim> {
     if is_wal_index && origin == Origin::Elsewhere && wanted.bytes == wal_index::IN_USE {
@@ -118,7 +124,10 @@ impl Advisory {
         let mut files = self.files.borrow_mut();
         let locked = files.get_mut(&file)?;
         let outcome = change(&mut locked.table, &mut self.quota.borrow_mut());
-        self.lines.borrow().get(&file).inspect(|line| line.note_change());
+        self.lines.borrow().get(&file).inspect(|line| {
+            line.turn.set(Some(locked.turn.clone()));
+            line.note_change();
+        });
         if locked.table.is_empty() {
             files.remove(&file);
         }
@@ -145,7 +154,7 @@ impl Fs {
     /// Takes a lock, or changes the mode of one, unless another locker is in the way. It waits only for
     /// a silent node that may hold a lock on the file. Unlike most calls, it may be cancelled.
     pub async fn try_lock(&self, handle: &Handle, claim: &Claim) -> Result<bool> {
-        Ok(self.unless_stopped(self.attempt(handle, claim)).await?.is_none())
+        Ok(self.unless_stopped(self.attempt(handle, claim, None)).await?.is_none())
     }
 
     /// Like [`Fs::try_lock`], but waits for the locks that are in the way. Deadlocks are not detected.
@@ -155,8 +164,8 @@ impl Fs {
 
     /// A lock that is in the way of `claim`, if any is.
     pub async fn test_lock(&self, handle: &Handle, claim: &Claim) -> Result<Option<Claim>> {
-        let survey = self.unless_stopped(self.survey(handle.file(), claim)).await?;
-        Ok(survey.err().map(|Obstacle(held, _)| held))
+        let survey = self.unless_stopped(self.survey(handle.file(), claim, None)).await?;
+        Ok(survey.err().map(|it| it.claim))
     }
 
     /// Whether `locker` has an exclusive lock on any of these bytes, through whichever handle it was taken.
@@ -177,19 +186,25 @@ impl Fs {
         self.advisory.change(handle.file(), |table, quota| table.cut(locker, &bytes, quota)).unwrap_or(Ok(()))
     }
 
-    /// Takes the lock and returns `None`, or returns what is in its way.
-    async fn attempt(&self, handle: &Handle, claim: &Claim) -> Result<Option<Obstacle>> {
+    /// Takes the lock and returns `None`, or returns what is in its way. A caller that has waited `since` some moment
+    /// gives way to older waiters.
+    async fn attempt(
+        &self,
+        handle: &Handle,
+        claim: &Claim,
+        since: Option<Instant>,
+    ) -> Result<Option<Obstacle>> {
         let file = handle.file();
         self.cluster.lease().await?;
         // A caller that was killed during a wait has closed its files, so nothing would end its lock.
         interrupt::check()?;
         if self.needs_turn(handle, claim)? {
-            let turn = match self.survey(file, claim).await? {
+            let turn = match self.survey(file, claim, since).await? {
                 Ok(turn) => turn,
                 Err(obstacle) => return Ok(Some(obstacle)),
             };
             interrupt::check()?;
-            let new = || Locked { table: Table::default(), is_wal_index: false, _turn: turn.pin() };
+            let new = || Locked { table: Table::default(), is_wal_index: false, turn: turn.pin().into() };
             self.advisory.files.borrow_mut().entry(file).or_insert_with(new).is_wal_index |=
                 self.marks_wal_index(file, claim);
         }
@@ -221,11 +236,22 @@ impl Fs {
 
     /// Asks every node that has locks on `file` whether one is in the way of `claim`. If none is, returns
     /// the file's turn, and this node's lease is valid at that moment.
-    async fn survey(&self, file: FileId, claim: &Claim) -> Result<Result<Guard, Obstacle>> {
+    async fn survey(
+        &self,
+        file: FileId,
+        claim: &Claim,
+        since: Option<Instant>,
+    ) -> Result<Result<Guard, Obstacle>> {
         if claim.bytes == wal_index::IN_USE {
             self.advisory.contested.give_way(file).await;
         }
-        let here = || self.advisory.obstacle(file, claim, Origin::Here).map(|held| Obstacle(held, None));
+        let here = || {
+            self.advisory.obstacle(file, claim, Origin::Here).map(|claim| Obstacle {
+                claim,
+                node: None,
+                is_held: true,
+            })
+        };
         if let Some(kernel) = self.kernel_cache().filter(|_| here().is_some()) {
             kernel.unmappings_heard(file).await;
         }
@@ -241,15 +267,30 @@ impl Fs {
             if answer.is_none() {
                 reached("a node's advisory locks ended with it");
             }
-            Ok(answer
-                .flatten()
-                .map(|held| Obstacle(Claim { pid: 0, ..self.toward_other_nodes(file, &held) }, Some(node))))
+            let is_held = matches!(answer, Some(Some(_)));
+            let obstacle = match (answer, since) {
+                (Some(None), Some(since)) => {
+                    self.unless_unrecoverable(node, self.elder_on(node, file, &asked, since)).await?
+                }
+                (answer, _) => answer.flatten(),
+            };
+            Ok(obstacle.map(|held| Obstacle {
+                claim: Claim { pid: 0, ..self.toward_other_nodes(file, &held) },
+                node: Some(node),
+                is_held,
+            }))
         };
         let elsewhere = join_all(self.locks.pinners(&turn).await?.into_iter().map(ask)).await;
         let elsewhere = elsewhere.into_iter().collect::<Result<Vec<_>>>()?;
         failpoint("fs.advisory.after_survey").await;
         self.cluster.lease().await?;
-        Ok(here().or_else(|| elsewhere.into_iter().flatten().next()).map_or(Ok(turn), Err))
+        let elder = || {
+            Some(Obstacle { claim: self.advisory.elder(file, claim, since?)?, node: None, is_held: false })
+        };
+        Ok(here()
+            .or_else(|| elsewhere.into_iter().flatten().min_by_key(|it| !it.is_held))
+            .or_else(elder)
+            .map_or(Ok(turn), Err))
     }
 
     /// Runs `work`, but fails as soon as this node stops, after which no other node would answer it.

@@ -45,6 +45,13 @@ pub struct Claim {
 impl Claim {
     /// Every byte that a file can ever have.
     pub const WHOLE_FILE: Range<u64> = 0..1 << 63;
+
+    /// Whether two lockers could not hold both.
+    pub(super) fn clashes_with(&self, other: &Self) -> bool {
+        class(self.locker, Mode::Shared) == class(other.locker, Mode::Shared)
+            && self.mode.max(other.mode) == Mode::Exclusive
+            && self.bytes.start.max(other.bytes.start) < self.bytes.end.min(other.bytes.end)
+    }
 }
 
 /// Whether a claim comes from this node. One from elsewhere has another locker, whatever its number.

@@ -6,13 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, spawn, timeout};
-use allmend_format::{FileId, NodeId};
+use allmend_format::{FileId, NodeId, Protocols};
 use tokio::sync::oneshot;
 
-use super::Obstacle;
+use super::Advisory;
 use super::line::{Line, Place};
 use super::table::{Claim, Origin, Ticket};
-use crate::peers::{JOIN_LINE, LEAVE_LINE};
+use crate::peers::{ELDER, JOIN_LINE, LEAVE_LINE};
 use crate::{Fs, Handle, Result};
 
 /// How long a node waits for a lock to clear on behalf of another node. That node may have died, so this one
@@ -22,6 +22,21 @@ const WATCH_MAX: Duration = Duration::from_secs(5);
 /// How long a waiter on another node that has been called holds back the others, unless it says that it has had its try.
 const CALL_MAX: Duration = Duration::from_millis(250);
 
+/// How often in a row a waiter gives way to older ones. Readers who did so for ever could keep a writer from being called.
+const GIVING_WAY_MAX: u32 = 8;
+
+impl Advisory {
+    /// The claim of a waiter in this node's line who must come before one that has wanted `claim` `since` that moment.
+    pub(super) fn elder(&self, file: FileId, claim: &Claim, since: Instant) -> Option<Claim> {
+        Some(self.first_due(file, claim).filter(|(began, _)| *began < since)?.1)
+    }
+
+    fn first_due(&self, file: FileId, claim: &Claim) -> Option<(Instant, Claim)> {
+        let is_blocked = |claim: &Claim, origin| self.obstacle(file, claim, origin).is_some();
+        self.lines.borrow().get(&file)?.first_due(claim, is_blocked)
+    }
+}
+
 impl Fs {
     /// Takes the lock, after those who have waited longer and can have theirs.
     pub(super) async fn wait_for_lock(&self, handle: &Handle, claim: &Claim) -> Result<()> {
@@ -29,8 +44,9 @@ impl Fs {
         let is_behind = self.advisory.lines.borrow().contains_key(&file) && self.needs_turn(handle, claim)?;
         let mut obstacle = match is_behind {
             true => Some(None),
-            false => self.attempt(handle, claim).await?.map(|Obstacle(_, node)| node),
+            false => self.attempt(handle, claim, Some(since)).await?.map(|it| it.node),
         };
+        let mut given_way = 0;
         while let Some(node) = obstacle {
             let _place = match node {
                 Some(node) => {
@@ -39,9 +55,24 @@ impl Fs {
                 }
                 None => (Some(self.wait_here(file, claim, Origin::Here, since).await), None),
             };
-            obstacle = self.attempt(handle, claim).await?.map(|Obstacle(_, node)| node);
+            let found = self.attempt(handle, claim, (given_way < GIVING_WAY_MAX).then_some(since)).await?;
+            given_way = if found.as_ref().is_some_and(|it| !it.is_held) { given_way + 1 } else { 0 };
+            obstacle = found.map(|it| it.node);
         }
         Ok(())
+    }
+
+    /// [`Advisory::elder`], on `node`. Each message makes that waiter seem younger, so no two give way to each other.
+    pub(super) async fn elder_on(
+        &self,
+        node: NodeId,
+        file: FileId,
+        claim: &Claim,
+        since: Instant,
+    ) -> Option<Claim> {
+        let first =
+            self.ask_since::<Option<(Duration, Claim)>>(Protocols::ELDERS, node, ELDER, &(file, claim)).await;
+        Some(first?.filter(|(waited, _)| *waited > since.elapsed())?.1)
     }
 
     /// Waits to be called in this node's line.
@@ -102,6 +133,9 @@ impl Fs {
                 }
                 fs.advisory.guests.borrow_mut().remove(&(node, ticket));
             });
+        });
+        self.serve(ELDER, async |fs, _, (file, claim): (FileId, Claim)| {
+            fs.advisory.first_due(file, &claim).map(|(began, claim)| (began.elapsed(), claim))
         });
         self.serve(LEAVE_LINE, async |fs, node, ticket: Ticket| {
             fs.advisory.guests.borrow_mut().remove(&(node, ticket));

@@ -360,3 +360,34 @@ fn no_lock_is_granted_while_its_holder_gives_answers_that_make_no_sense() {
         one.run(async move |_| drop(handle)).await;
     });
 }
+
+#[test]
+fn waiters_on_four_nodes_keep_their_places_however_briefly_each_holds_the_lock() {
+    const WAITERS: u64 = 48;
+    for seed in 0..8 {
+        on_seeded_volume(seed, 256 * MIB, async |rig| {
+            let (one, other, file) = two_nodes(rig).await;
+            let nodes = [one, other, rig.mount().await, rig.mount().await];
+            let first = hold(&nodes[0], file, flock(99, Mode::Exclusive)).await;
+            let (order, mut waiters) = (Rc::new(RefCell::new(Vec::new())), Vec::new());
+            for rank in 0..WAITERS {
+                let order = order.clone();
+                waiters.push(nodes[rank as usize % 4].run(async move |fs| {
+                    let handle = fs.open(file).await.unwrap().0;
+                    fs.lock(&handle, &flock(rank, Mode::Exclusive)).await.unwrap();
+                    order.borrow_mut().push(rank);
+                    sleep(Duration::from_micros(50 << seed)).await;
+                }));
+                sleep(40 * MILLISECOND).await;
+            }
+            nodes[0].run(async move |_| drop(first)).await;
+            futures::future::join_all(waiters).await;
+            // One who is on his way between two lines can still be passed.
+            let order = order.take();
+            assert!(
+                order.iter().zip(0..).all(|(rank, place)| rank.abs_diff(place) <= 2),
+                "seed {seed}: {order:?}"
+            );
+        });
+    }
+}
