@@ -341,7 +341,12 @@ async fn await_disk(fs: &Fs) {
 }
 
 /// Serves the read gate, if there is one.
-async fn let_reads_through(watchdog: Option<&Watchdog>, device: &Device, fs: &Fs, is_inherited: bool) -> ! {
+async fn let_reads_through(
+    watchdog: Option<&Watchdog>,
+    device: &Device,
+    fs: &Rc<Fs>,
+    is_inherited: bool,
+) -> ! {
     let gate = watchdog.and_then(|watchdog| watchdog.gate.as_ref());
     if let Some(gate) = gate.filter(|_| is_inherited).map(|gate| Gate(gate.0.clone())) {
         _ = spawn_blocking(move || gate.allow_taken_reads()).await;
