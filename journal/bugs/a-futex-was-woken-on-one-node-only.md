@@ -15,6 +15,9 @@ A short-lived process does that, since it takes a mapping.
 
 The first version missed a waiter that had slept since before an upgrade: the successor drops the old pages before it counts the file as mapped.
 
+A tester (a model) then found that the waker was in its supervisor's process group. A takeover that met one barred that group, with the farm's agent if one script had started both.
+It now has a group of its own, passes no loss on to its parent, and is never refused. He also measured 28% of a core on each of three nodes whose idle waiters kept waking each other, in a development build. So the pause now grows to 0.3 s.
+
 | Not built | Why |
 |---|---|
 | Let nodes take turns, as for SQLite | One job that keeps a database open would keep all other nodes out for good, readers too. It would help only LMDB. |
@@ -27,7 +30,7 @@ A node that dies takes its stores along, and no robust mutex hears of that. So i
 
 ## Test
 
-`tests/coherence/futexes.rs`, and `a_job_that_has_slept_on_a_mapped_semaphore_since_before_the_upgrade_is_woken_from_another_node`.
+`tests/coherence/futexes.rs`, `the_process_that_wakes_futexes_is_no_part_of_the_job_that_has_started_the_mount`, and `a_job_that_has_slept_on_a_mapped_semaphore_since_before_the_upgrade_is_woken_from_another_node`.
 
 ## Cost
 

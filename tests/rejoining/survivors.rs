@@ -242,3 +242,25 @@ os.chdir('299'); os.fsync(os.open('.', os.O_RDONLY)); pause(); say(len(os.listdi
     assert_eq!(rig.fences(), 1);
     rig.finish();
 }
+
+#[test]
+fn the_process_that_wakes_futexes_is_no_part_of_the_job_that_has_started_the_mount() {
+    let rig = Rig::new(&[]);
+    rig.shell("head -c 4096 /dev/zero > 1/locks");
+    let map = "import ctypes; c, pages = ctypes.CDLL(None), mmap.mmap(os.open('locks', os.O_RDWR), 0)
+semaphore = ctypes.byref(ctypes.c_int.from_buffer(pages))";
+    let waiter = rig.job(&format!(
+        "{map}; c.sem_init(semaphore, 1, 0); pause(); say('at call'); say(c.sem_wait(semaphore))"
+    ));
+    waiter.go_until_asleep_in(&["futex"]);
+    rig.set_failpoints("fuse.open.begin hold");
+    rig.start_job(1, &format!("{map}; c.sem_post(semaphore)")).expect(&[]);
+    rig.node(0).wait_for_failpoint("fuse.open.begin");
+    // Its id, name, state, parent and group.
+    let stat = rig.shell("grep -hs '(allmend-waker)' /proc/[0-9]*/stat || true");
+    let words = Vec::from_iter(stat.split(' '));
+    assert_eq!(words.get(4), Some(&words[0]), "{stat}");
+    rig.set_failpoints("");
+    waiter.expect(&["0"]);
+    rig.finish();
+}

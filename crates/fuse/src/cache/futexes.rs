@@ -17,8 +17,10 @@ use super::Cache;
 use super::inodes::Inode;
 use crate::protocol::abi::NodeId;
 
-/// Waiters on two nodes keep taking the page from each other, and this sets their pace.
+/// Waiters on two nodes keep taking the page from each other, even if nothing happens. So for as long as searches find
+/// waiters, the pause between them grows from the first of these to the second.
 const PAUSE: Duration = Duration::from_millis(20);
+const LONG_PAUSE: Duration = Duration::from_millis(300);
 
 /// To find the waiters takes a look at every thread of the machine. The pause is so many times as long, up to a limit.
 const PAUSE_PER_SEARCH: u32 = 20;
@@ -70,7 +72,8 @@ impl Cache {
                 continue;
             }
             let (began, waits) = (now(), cache.kernel.futex_waits().await);
-            pause = (began.elapsed() * PAUSE_PER_SEARCH).clamp(PAUSE, PAUSE_MAX);
+            let least = if waits.is_empty() { PAUSE } else { LONG_PAUSE.min(pause + pause / 4) };
+            pause = (began.elapsed() * PAUSE_PER_SEARCH).clamp(least, PAUSE_MAX);
             // A wake-up needs the file's lock, which a silent node may have.
             spawn(async move { join_all(due.iter().map(|it| cache.wake_among(&waits, it))).await });
         }

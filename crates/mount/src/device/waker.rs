@@ -2,9 +2,12 @@
 //!
 //! That takes a mapping of the file. The node cannot have one: `mmap` and a fault wait for its answers while they have its
 //! address space locked.
+//!
+//! It has a process group of its own and is no step of any job, so whatever a takeover finds it to have lost bars nobody else.
 
 #![allow(unsafe_code)]
 
+use std::ffi::CString;
 use std::os::fd::OwnedFd;
 use std::os::unix::process::CommandExt;
 use std::process::{Command, ExitCode, Stdio};
@@ -21,7 +24,7 @@ const NAME: &str = "allmend-waker";
 pub fn run(file: OwnedFd, offsets: &[u64]) -> Option<()> {
     let mut waker = Command::new("/proc/self/exe");
     waker.arg0(NAME).args(offsets.iter().map(u64::to_string)).stdin(file).stdout(Stdio::null());
-    waker.status().ok()?.success().then_some(())
+    waker.process_group(0).status().ok()?.success().then_some(())
 }
 
 /// Does that work and gives the exit code, if this process was started for it. Every program that mounts must begin with this.
@@ -33,6 +36,8 @@ pub fn main_of_waker() -> Option<ExitCode> {
 }
 
 fn wake(offsets: &[u64]) -> rustix::io::Result<()> {
+    rustix::thread::set_name(&CString::new(NAME).expect("it has no zero"))?;
+    rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL))?;
     let file = rustix::fs::open("/proc/self/fd/0", OFlags::NONBLOCK, Mode::empty())?;
     let page_bytes = rustix::param::page_size();
     let start_of = |offset: u64| offset - offset % page_bytes as u64;

@@ -24,7 +24,7 @@ pub struct Process {
     /// False for a thread of the kernel, and for one that is exiting.
     pub has_memory: bool,
     pub is_kernels: bool,
-    /// Whether it is a node or a watchdog.
+    /// Whether it is a node, a watchdog or a waker of futexes.
     pub is_ours: bool,
 }
 
@@ -44,7 +44,7 @@ impl Process {
             is_kernels,
             session: first("NSsid:")?,
             is_ours: field(&status, "Name:")
-                .is_some_and(|it| matches!(it.trim(), "allmend-node" | "fuse-watchdog")),
+                .is_some_and(|it| matches!(it.trim(), "allmend-node" | "fuse-watchdog" | "allmend-waker")),
         })
     }
 
@@ -60,7 +60,7 @@ impl Process {
     /// Its highest ancestor within its group and that one's parent, if the group is a step of the parent's job: if it has no
     /// session of its own, or the parent does nothing but wait for it, as `su` does.
     pub fn as_step(&self) -> Option<(Self, Self)> {
-        let top = self.family().take_while(|it| it.group == self.group).last()?;
+        let top = self.family().take_while(|it| it.group == self.group).last().filter(|it| !it.is_ours)?;
         let starter = Self::of(top.parent).filter(|it| it.id != 1 && !it.is_kernels)?;
         (starter.session == top.session || starter.only_waits()).then_some((top, starter))
     }

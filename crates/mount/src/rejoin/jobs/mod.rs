@@ -212,6 +212,10 @@ impl Jobs for Barred {
             return *verdict;
         }
         let Some(process) = self.is_any_barred().then(|| Process::of(thread)).flatten() else { return false };
+        // The node may have been started by a job that is barred. Its waker still serves the others.
+        if process.is_ours && process.parent == std::process::id() {
+            return false;
+        }
         let is_barred = self.0.change(|list| list.judge(&process, must_hear));
         (is_barred && must_hear).then(|| self.0.change(|list| list.note_refusal(&process)));
         if must_hear && !(is_barred && (is_probing(thread) || is_printing(thread))) {
