@@ -31,7 +31,7 @@ None of these was built.
 | `inotify` or `fanotify` tells of the unmount | They hear of it only after `DESTROY` (`generic_shutdown_super`). |
 | The node ends the connection before it unmounts | Its watchdog needs the connection to drop the pages of files that are still open. |
 
-A wrong belief went with the bug: that the wait made `umount` durable. It returned at once with the disk paused and a `mkdir` not yet committed, since the node had always failed `DESTROY` without looking. It still answers at once, so that a lost disk holds up no unmount.
+A wrong belief went with the bug: that the wait made `umount` durable. It returned at once with the disk paused and a `mkdir` not yet committed, since the node had always failed `DESTROY` without looking. It has [since been made to wait](umount-returned-before-durability.md).
 
 ## What is left
 

@@ -123,7 +123,9 @@ fn a_remount_lifts_only_what_it_names_and_speaks_of_nothing_else() {
         remount noexec,nosuid; remount nodev"#;
     assert_eq!(flags_after("read-only,allow-suid,name=render1", script), "ro,nosuid,nodev,noexec,noatime");
     let script = format!("{script}; remount ro; remount exec,suid; remount rw");
-    assert_eq!(flags_after("allow-suid,name=render1", &script), "rw,nodev,noatime");
+    for options in ["allow-suid,name=render1", "read-only,allow-suid"] {
+        assert_eq!(flags_after(options, &script), "rw,nodev,noatime");
+    }
 }
 
 #[test]

@@ -77,12 +77,14 @@ fn a_user_without_capabilities_saves_in_an_overlay_and_gains_no_right() {
     let farm = Farm::new(1);
     farm.shell(
         r#"cd ..; mkdir -p lower/{home/build,roots} merged mnt/0/{root,user}/{upper,work}; touch lower/home/{scene,link,build/old}
-        chown -R 1000:1000 lower/home mnt/0/user; user='setpriv --reuid 1000 --regid 1000 --clear-groups'
+        install -m444 /dev/null lower/home/fixed; chown -R 1000:1000 lower/home mnt/0/user
+        install -dm2777 -g55 lower/team; touch lower/team/cut; user='setpriv --reuid 1000 --regid 1000 --clear-groups'
         lay() { echo mount -t overlay none merged -o lowerdir=lower,upperdir=mnt/0/$1/upper,workdir=mnt/0/$1/work,index=off; }
         export job='cd merged/home; echo more >>scene; mv scene scene~; echo new >scene; rm -r build; mkdir build
-            rm link; ln -s scene link; ! touch ../roots/mine'
+            rm link; ln -s scene link; chmod 600 fixed; ! touch ../roots/mine'
         $user unshare -Urm sh -ec "$(lay user),userxattr"'; exec setpriv --bounding-set=-all sh -ec "$job"'
-        $(lay root); $user sh -ec "$job"; $user sh -c '! touch mnt/0/root/work/work/mine'; umount merged"#,
+        $(lay root); $user sh -ec "$job"; $user sh -ec 'rm merged/team/cut; touch merged/team/cut'
+        $user sh -c '! touch mnt/0/root/work/work/mine'; umount merged"#,
     );
     farm.finish();
 }

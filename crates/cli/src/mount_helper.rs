@@ -164,6 +164,11 @@ impl Args {
         }
         self.denials().for_each(|denial| _ = remount::apply(denial, &mut flags));
         flags |= before - remount::lifted_by(is_named);
+        // These win over a `read-only` in /etc/fstab.
+        named
+            .iter()
+            .filter(|it| matches!(it.as_str(), "ro" | "rw"))
+            .for_each(|it| _ = remount::apply(it, &mut flags));
         if !self.fake {
             remount::remount(&self.dir, flags)?;
         }

@@ -135,6 +135,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// False if `thread` could have mounted something without being root.
+    fn is_in_first_user_namespace(&self, _thread: u32) -> bool {
+        true
+    }
+
     /// Whether a security module has a say in each file's removal.
     fn has_security_labels(&self) -> bool {
         false

@@ -42,14 +42,15 @@ impl Sender<'_> {
         self.header.uid == 0 && self.is_in_our_user_namespace()
     }
 
-    /// Whether it has the ids of one who could mount an overlay, and lacks some of the capabilities.
-    pub fn is_weakened_root(&self) -> bool {
+    /// Whether it may be calling for an overlay, with capabilities that it is not seen to have.
+    pub fn may_have_loan(&self) -> bool {
         use Capability::*;
-        let all = [Chown, DacOverride, DacReadSearch, Fowner, Fsetid];
-        self.credentials().is_some_and(|known| {
-            (self.header.uid == 0 || known.mapped_ids.is_some())
-                && all.into_iter().any(|it| known.capabilities >> it as u32 & 1 == 0)
-        })
+        let InHeader { uid, thread, .. } = self.header;
+        let Some(known) = self.credentials() else { return uid != 0 };
+        [Chown, DacOverride, DacReadSearch, Fowner, Fsetid]
+            .into_iter()
+            .any(|it| known.capabilities >> it as u32 & 1 == 0)
+            && (uid == 0 || !self.kernel.is_in_first_user_namespace(thread))
     }
 
     fn is_in_our_user_namespace(&self) -> bool {
@@ -86,15 +87,15 @@ impl Caller for Sender<'_> {
         {
             return is_capable;
         }
-        // Where nothing more can be learned, only root is taken to be privileged.
-        let Some(credentials) = self.credentials() else { return self.header.uid == 0 };
-        let is_mapped = |ranges: &[std::ops::Range<u64>], id: u32| {
-            capability != Capability::SysAdmin && ranges.iter().any(|range| range.contains(&id.into()))
-        };
         // The kernel has checked those already.
         use Capability::{Chown, DacOverride, DacReadSearch, Fowner, Fsetid};
         let is_lent =
             self.has_loan && matches!(capability, DacOverride | DacReadSearch | Fowner | Chown | Fsetid);
+        // Where nothing more can be learned, only root is taken to be privileged.
+        let Some(credentials) = self.credentials() else { return is_lent || self.header.uid == 0 };
+        let is_mapped = |ranges: &[std::ops::Range<u64>], id: u32| {
+            capability != Capability::SysAdmin && ranges.iter().any(|range| range.contains(&id.into()))
+        };
         (is_lent || credentials.capabilities >> capability as u32 & 1 != 0)
             && credentials.mapped_ids.as_ref().is_none_or(|[users, groups]| {
                 is_mapped(users, uid) && (gid == ANY_GROUP || is_mapped(groups, gid))

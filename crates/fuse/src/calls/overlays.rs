@@ -114,9 +114,14 @@ impl Adapter {
         if matches!(opcode, Getxattr | Setxattr) {
             self.overlays.note_attribute(request.rest().get(size_of::<XattrIn>()..).unwrap_or_default());
         }
-        let may_copy_up = matches!(
+        let is_judged = matches!(
             opcode,
-            Open | Opendir
+            Create
+                | Mkdir
+                | Mknod
+                | Symlink
+                | Open
+                | Opendir
                 | Link
                 | Rename
                 | Rename2
@@ -127,7 +132,7 @@ impl Adapter {
                 | Setxattr
                 | Removexattr
         );
-        if may_copy_up && self.overlays.is_met() && self.sender(request).is_weakened_root() {
+        if is_judged && self.overlays.is_met() && self.sender(request).may_have_loan() {
             return true;
         }
         // Not only once one is met: an overlay may be older than this process.

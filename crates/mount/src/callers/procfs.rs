@@ -138,7 +138,7 @@ pub fn is_ring_worker(thread: u32) -> bool {
 }
 
 /// Whether `thread` is in the user namespace that has every user (`PROC_USER_INIT_INO`).
-pub(super) fn is_in_first_user_namespace(thread: u32) -> bool {
+pub fn is_in_first_user_namespace(thread: u32) -> bool {
     std::fs::read_link(format!("/proc/{thread}/ns/user"))
         .is_ok_and(|it| it.as_os_str() == "user:[4026531837]")
 }

@@ -374,6 +374,10 @@ impl Kernel for Device {
             .boxed_local()
     }
 
+    fn is_in_first_user_namespace(&self, thread: u32) -> bool {
+        procfs::is_in_first_user_namespace(thread)
+    }
+
     fn has_security_labels(&self) -> bool {
         ["/sys/fs/selinux/enforce", "/sys/fs/smackfs/load"].iter().any(|it| std::path::Path::new(it).exists())
     }
