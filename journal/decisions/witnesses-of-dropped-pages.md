@@ -31,6 +31,7 @@ But a pin makes its page dirty, so a write-back comes before every such drop. Th
 ## Cost
 
 The first write-back of a page waits for a call of the node's own, which takes up to 64 pages. That call opens the file, which `inotify` shows. So [a file with a write lease gets no witness](../bugs/a-store-broke-its-own-lease.md).
+Eight such calls run at a time. Without that bound, 400 mapped files once took a busy node to 259 threads.
 Each confirmation and unlock of a mapped file compares its witnesses, up to 32 MiB, and so does the node every 0.3 s. They take up to 64 MiB of memory and 2,050 descriptors. No times were measured.
 
 ## Test

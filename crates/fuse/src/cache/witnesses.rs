@@ -15,7 +15,8 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep, timeout, yield_now};
+use allmend_env::{Instant, now, sleep, spawn, timeout, yield_now};
+use futures::FutureExt;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Mutex;
 
@@ -34,6 +35,9 @@ const SHELF_PAGES_MIN: usize = 8;
 /// How long the node tries to get at some pages. An ordinary user's way to them leads through the lock of the root
 /// directory, which a call may hold that waits for their write-back.
 const REACH_MAX: Duration = Duration::from_secs(3);
+
+/// How many calls take pages at a time. Each has two threads.
+pub(super) const HOLDERS_MAX: usize = 8;
 
 /// How long a page is given to become dirty after a copy into it.
 const DIRTYING_MAX: Duration = Duration::from_millis(500);
@@ -320,7 +324,12 @@ impl Cache {
             .last
             .get()
             .filter(|_| file.any_inode(|it| it.id == inode && it.opens.get() == 1));
-        timeout(REACH_MAX, self.kernel.hold_pages(inode, pages, only_user)).await.ok().flatten()
+        let hold = async {
+            let turn = self.turns_to_hold.clone().acquire_owned().await;
+            // The call keeps its threads, and so its turn, even if it is given up.
+            spawn(self.kernel.hold_pages(inode, pages, only_user).inspect(|_| drop(turn))).await
+        };
+        timeout(REACH_MAX, hold).await.ok().flatten()
     }
 
     /// A file with over half of the room makes way, so that a large one takes none from the others. Otherwise the stalest does.
