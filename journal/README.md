@@ -169,7 +169,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A wrong clock restores an older version](bugs/a-wrong-clock-restores-an-older-version.md)
 - [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
-- [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
 - [A page became dirty after its last close](bugs/a-page-became-dirty-after-its-last-close.md)
 - [A copy into a mapping was lost across an upgrade](bugs/a-copy-was-lost-across-an-upgrade.md)
 - [A full thin disk lost stores to space that was set aside](bugs/a-thin-disk-lost-stores-to-allocated-space.md)
@@ -239,6 +238,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
 - [A crash left synced blocks without checksums](bugs/a-crash-left-synced-blocks-without-sums.md)
 - [Pages that end in their own CRC32C look alike](bugs/pages-with-their-own-sums-look-alike.md)
 - [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)

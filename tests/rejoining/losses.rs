@@ -381,3 +381,18 @@ ending(child(lambda: attempt('next', lambda: put('done'))))",
     script.expect(&["next: EIO"]);
     rig.finish();
 }
+
+#[test]
+fn a_takeover_fails_no_close_for_a_loss_on_another_machine() {
+    let rig = Rig::new(&[]);
+    rig.put("table", "old");
+    let closer = rig
+        .start_job(2, "fd = os.open('table', os.O_WRONLY); pause(); attempt('close', lambda: os.close(fd))");
+    closer.wait_for_log("at half");
+    let _mapper = rig.job("pages = mmap.mmap(os.open('table', os.O_RDWR), 0); pages[0]; pause()");
+    rig.replace_node(Fault::Kill, || {});
+    rig.shell(&format!("kill -9 {}", node_of(&rig.node(2)).as_raw_nonzero()));
+    wait_until("the successor", || mounts(&rig.node(2)) > 1);
+    closer.expect(&["close: None"]);
+    rig.finish();
+}

@@ -97,12 +97,13 @@ impl Fs {
     }
 
     /// Opens a file that an earlier node of this machine had open with these `rights`. Its close fails if writes have been
-    /// lost since `losses_seen`, besides the [`inherited`](Fs::record_inherited_loss) ones. If it `was_unnamed`, it may yet be linked.
+    /// lost since `losses_seen`, besides the [`inherited`](Fs::record_inherited_loss) ones, and never if that is `None`.
+    /// If it `was_unnamed`, it may yet be linked.
     pub async fn reopen(
         &self,
         file: FileId,
         rights: u32,
-        (losses_seen, inherited): (u32, u32),
+        (losses_seen, inherited): (u32, Option<u32>),
         was_unnamed: bool,
     ) -> Result<(Handle, Attr)> {
         restart_if_void(async || {
@@ -113,7 +114,7 @@ impl Fs {
             handle.losses_seen.set(losses_seen);
             handle.losses_at_open = losses_seen;
             if rights & crate::WRITE != 0
-                && locked.fields().losses.get() != losses_seen.wrapping_add(inherited)
+                && inherited.is_some_and(|it| locked.fields().losses.get() != losses_seen.wrapping_add(it))
             {
                 open.failures.borrow_mut().1 = Some(Error::WritesLost);
                 handle.failures_seen.update(|seen| seen.wrapping_sub(1));

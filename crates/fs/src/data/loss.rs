@@ -56,7 +56,13 @@ impl Fs {
         self.commit_all().await
     }
 
+    /// Rises whenever the close of some handle on this node comes to fail.
+    pub fn losses_told(&self) -> u64 {
+        self.refusals.told.get()
+    }
+
     fn tell_handles(&self, locked: &Exclusive, error: &Error) {
+        self.refusals.told.update(|count| count + 1);
         if let Some(open) = self.open_file(locked.id) {
             open.failures.replace_with(|(count, _)| (count.wrapping_add(1), Some(error.clone())));
         }

@@ -50,6 +50,8 @@ pub(crate) struct Refusals {
     spell: Cell<Option<(Instant, Instant)>>,
     /// How many buffers this node has lost. A call that may have met such a loss must not go on as if it had not.
     pub losses: Cell<u64>,
+    /// How often open handles have been told of a loss.
+    pub told: Cell<u64>,
 }
 
 impl Allocator {

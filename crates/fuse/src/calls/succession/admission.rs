@@ -304,6 +304,7 @@ impl Adapter {
                 record.set_pages(Some(&told));
             }
         }
+        succession.note_dropped_writes(&self.fs);
         self.record_descriptor(succession, opcode, handle, shown, request, &answer);
         let inodes = [inode.as_deref(), found.as_deref()];
         if self.record_risks(succession, opcode, kind, handle, inodes, request.header.thread) {

@@ -37,6 +37,8 @@ const HAS_LOCKS: u64 = 1 << 33;
 const IS_BARRED: u64 = 1 << 34;
 /// A write through it is lost, and its close fails in the processes that had it then.
 const HAS_LOST_WRITE: u64 = 1 << 35;
+/// No node of this mount has had to drop a write since it was opened, so whatever its file counts is no matter for its close.
+const IS_SOUND: u64 = 1 << 40;
 
 #[derive(Clone, Copy)]
 pub struct Descriptor(pub Record);
@@ -94,9 +96,9 @@ impl Descriptor {
     }
 
     /// How many of its file's losses since [`Descriptor::losses_seen`] are no matter for its close: those from before it was
-    /// opened, and those that the takeovers of this mount have counted.
-    pub fn inherited_losses(self) -> u32 {
-        (self.0.get(LOSSES) >> 32) as u32
+    /// opened, and those that the takeovers of this mount have counted. `None` stands for all.
+    pub fn inherited_losses(self) -> Option<u32> {
+        (!self.has(IS_SOUND)).then(|| (self.0.get(LOSSES) >> 32) as u32)
     }
 
     pub fn inherit_loss(self) {
@@ -127,6 +129,13 @@ pub fn open_inodes(tables: &crate::tables::Tables) -> rustc_hash::FxHashSet<Node
 }
 
 impl Succession {
+    /// Must come before any record of who depends on a write is taken out, since that write may have been dropped.
+    pub(super) fn note_dropped_writes(&self, fs: &allmend_fs::Fs) {
+        if self.losses_told.replace(fs.losses_told()) != fs.losses_told() {
+            self.descriptors.borrow().values().for_each(|it| it.0.set(FLAGS, it.0.get(FLAGS) & !IS_SOUND));
+        }
+    }
+
     pub(super) fn descriptor_refuses(&self, handle: u64, kind: Kind, thread: u32) -> bool {
         self.descriptors.borrow().get(&handle).is_some_and(|it| {
             it.has(IS_BARRED) || it.has(HAS_LOST_WRITE) && kind == Kind::Sync && self.jobs.is_elder(thread)
@@ -241,7 +250,7 @@ impl Adapter {
             }
             Err(_) => (0, 0),
         };
-        let flags = flags | if opcode == Opcode::Tmpfile { IS_UNNAMED } else { 0 };
+        let flags = flags | IS_SOUND | if opcode == Opcode::Tmpfile { IS_UNNAMED } else { 0 };
         let (unique, opener, header) = (request.header.unique & !RESENT, caller(), succession.tables.header);
         header.set(Field::LastHandle, opened.max(header.get(Field::LastHandle)));
         let words =

@@ -153,6 +153,7 @@ impl Adapter {
         for inode in self.cache.inodes.borrow().all().iter().filter(|it| !it.file.may_lack_write_backs()) {
             inode.record.inspect(|record| record.set_pages(None));
         }
+        succession.note_dropped_writes(&self.fs);
         tables.header.set(Field::IsOrderly, 1);
         Ok(true)
     }

@@ -182,6 +182,8 @@ pub struct Succession {
     descriptors: RefCell<FxHashMap<u64, Descriptor>>,
     /// The handles of those that are recorded as having locks, by file.
     lockers: RefCell<BTreeSet<(allmend_fs::FileId, u64)>>,
+    /// See [`Succession::note_dropped_writes`].
+    losses_told: Cell<u64>,
     has_barred_descriptors: Cell<bool>,
     /// The changes that an earlier process had begun, by the numbers of their requests.
     half_made: RefCell<FxHashMap<u64, Record>>,
@@ -217,6 +219,7 @@ impl Adapter {
             patience: Default::default(),
             descriptors: RefCell::default(),
             lockers: RefCell::default(),
+            losses_told: Cell::default(),
             has_barred_descriptors: Cell::default(),
             half_made: RefCell::default(),
         });

@@ -248,6 +248,7 @@ impl Succession {
 
     async fn confirm_file(self: Rc<Self>, fs: Rc<Fs>, file: FileId) {
         let is_durable = fs.confirm_writes(file).await.is_ok();
+        self.note_dropped_writes(&fs);
         let mut files = self.risks.on_writes.borrow_mut();
         let all = files.get_mut(&file).expect("it stays while it is being confirmed");
         for (stake, record) in all.confirming.take().into_iter().flatten() {
