@@ -84,6 +84,7 @@ fn a_lost_read_fails_an_unlock_though_the_node_has_found_it_before() {
     scene.here.lock().unwrap();
     crate::common::wait_until("a sync to fail", || scene.there.sync_all().is_err());
     assert!(scene.here.unlock().is_err());
+    scene.here.lock().and_then(|()| scene.here.unlock()).expect("only the first fails");
     assert!(scene.mapping.try_sync().is_err());
     scene.finish();
 }

@@ -64,6 +64,11 @@ pub(crate) trait AdvisoryLocks {
 }
 
 impl Handle {
+    /// A count that changes whenever this node loses writes to the file.
+    pub fn failures(&self) -> u64 {
+        self.open.as_ref().map_or(0, |open| open.failures.borrow().0.into())
+    }
+
     /// The file that is open.
     pub fn file(&self) -> FileId {
         self.file

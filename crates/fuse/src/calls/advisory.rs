@@ -108,6 +108,9 @@ impl Adapter {
                 }
                 // The lock ends even if the stores are not saved, since few programs would ask again.
                 self.fs.unlock(&open.handle, locker, bytes).map_err(errno)?;
+                if saved.is_err() {
+                    open.told_at_unlock.set(Some(open.handle.failures()));
+                }
                 return saved.map(|()| Reply::Empty);
             }
             _ => return Err(Errno::INVAL),

@@ -152,8 +152,9 @@ impl Adapter {
             _ = this.fs.sync().await;
             let mut collected = this.collect_stores_of(&file, thread).await;
             let is_heard = this.record_lost_copies(&open, true).await.is_ok();
-            // It fails for any loss that no `fsync` through this descriptor has reported.
-            if this.fs.flush(&open.handle).await.is_err() || !is_heard {
+            // It fails for any loss that no `fsync` or unlock through this descriptor has reported.
+            let is_news = || open.told_at_unlock.get() != Some(open.handle.failures());
+            if this.fs.flush(&open.handle).await.is_err() && is_news() || !is_heard {
                 collected = Err(Errno::IO);
             }
             collected.and(this.fs.expect_not_stopped().map_err(errno))
