@@ -16,6 +16,8 @@ Its test also failed now and then, with 16 MiB stored under a limit of 10. The f
 
 A tester (a model) then found that a read-only mapping and `sendfile` were refused too, if anybody on the node had the file open for writing. Only a fill through a writable descriptor is now.
 
+It also found that a removed file counted for seconds, beside a job that kept storing to another. The wait for *all* files' stores outlived the fill, and kept their descriptors open. Now it waits for its own file only, and holds none.
+
 **What is left.** Descriptors share their pages. So a program that sets out to can load a hole through a read-only one, and store to it through another. To prevent that, readers would need an inode of their own.
 
-**Tests.** `a_reader_gets_the_holes_of_a_file_whose_writer_has_overdrawn_the_tree`, `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`, and `a_mapping_that_loads_all_its_holes_first_is_stopped_too`
+**Tests.** `a_removed_mapping_makes_room_beside_a_job_that_keeps_storing`, `a_reader_gets_the_holes_of_a_file_whose_writer_has_overdrawn_the_tree`, `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`, and `a_mapping_that_loads_all_its_holes_first_is_stopped_too`

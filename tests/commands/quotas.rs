@@ -287,3 +287,30 @@ assert os.wait()[1], 'it has passed' + ' the limit'",
         )
     });
 }
+
+#[test]
+fn a_removed_mapping_makes_room_beside_a_job_that_keeps_storing() {
+    let farm = Farm::new(2);
+    let job = "
+import mmap, os, time
+def mapped(path, mib):
+    with open(path, 'w+b') as file: file.truncate(mib << 20); return mmap.mmap(file.fileno(), 0)
+stop = mmap.mmap(-1, 1)
+if not (busy := os.fork()):
+    pages = mapped('0/busy', 64)
+    while not stop[0]: pages[::4096] = b'x' * 16384; time.sleep(0.01)
+    os._exit(0)
+try:
+    time.sleep(1)
+    with mapped('0/show/grid', 28) as grid: grid[::4096] = b'x' * 7168; grid.flush()
+    os.unlink('0/show/grid')
+    with open('1/show/next', 'wb') as file: file.write(bytes(10 << 20))
+finally:
+    stop[0] = 1
+    os.waitpid(busy, 0)
+";
+    farm.shell("mkdir 0/show");
+    quota(&farm, "set", &farm.path(0, "show"), &["--bytes", "32M"]).expect_success();
+    farm.shell(&format!("python3 -c \"{job}\""));
+    farm.finish();
+}

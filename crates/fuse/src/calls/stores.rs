@@ -180,7 +180,7 @@ impl Adapter {
             .collect()
     }
 
-    /// The same before a fill that gives holes of `quota` to a mapping. It fails if stores have used that up.
+    /// Collects the stores to `file`, before its mapping gets more holes of `quota`. It fails if stores have used that up.
     pub(super) async fn count_stores(
         &self,
         file: &Rc<File>,
@@ -188,14 +188,9 @@ impl Adapter {
         thread: u32,
     ) -> Result<(), Errno> {
         let this = self.this.upgrade().expect("it is in use");
-        // Other files may be held up. This one's stores are awaited in any case, or a slow node would hand out any amount.
-        let (again, file) = (this.clone(), file.clone());
-        if self.may_flusher_be_held_up()
-            || timeout(PAUSE, spawn(async move { this.collect_stores().await })).await.is_err()
-        {
-            _ = timeout(COUNTING_MAX, spawn(async move { again.collect_stores_of(&file, thread).await }))
-                .await;
-        }
+        // The flusher sends other files' pages too, and they are counted as they come. To wait for them would keep files open.
+        let file = file.clone();
+        _ = timeout(COUNTING_MAX, spawn(async move { this.collect_stores_of(&file, thread).await })).await;
         for file in self.fs.holes_to_take_back(quota).into_iter().filter_map(|file| self.cache.file(file)) {
             // The drop waits for this fill.
             let cache = self.cache.clone();
