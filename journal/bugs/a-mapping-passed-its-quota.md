@@ -18,6 +18,8 @@ A tester (a model) then found that a read-only mapping and `sendfile` were refus
 
 It also found that a removed file counted for seconds, beside a job that kept storing to another. The wait for *all* files' stores outlived the fill, and kept their descriptors open. Now it waits for its own file only, and holds none.
 
+The test that loads first once ran out of its minute, at a load average of over 200, and not again in 80 runs. By reading, each new fault restarted the drop of the holes, which could then take that very page. Fills are now held off during it. That this was the cause is not shown.
+
 **What is left.** Descriptors share their pages. So a program that sets out to can load a hole through a read-only one, and store to it through another. To prevent that, readers would need an inode of their own.
 
 **Tests.** `a_removed_mapping_makes_room_beside_a_job_that_keeps_storing`, `a_reader_gets_the_holes_of_a_file_whose_writer_has_overdrawn_the_tree`, `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`, and `a_mapping_that_loads_all_its_holes_first_is_stopped_too`

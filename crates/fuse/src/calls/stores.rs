@@ -192,9 +192,9 @@ impl Adapter {
         let file = file.clone();
         _ = timeout(COUNTING_MAX, spawn(async move { this.collect_stores_of(&file, thread).await })).await;
         for file in self.fs.holes_to_take_back(quota).into_iter().filter_map(|file| self.cache.file(file)) {
-            // The drop waits for this fill.
-            let cache = self.cache.clone();
-            spawn(async move { cache.drop_pages_in_turn(&file).await });
+            // Fills are held off meanwhile, since each that arrives makes the drop begin again.
+            let this = self.this.upgrade().expect("it is in use");
+            spawn(async move { drop(this.changing(&file, Some(WHOLE_FILE)).await) });
         }
         self.fs.settle_stores(quota).await.map_err(errno)
     }
