@@ -546,7 +546,7 @@ fn root_of_a_user_namespace_has_the_rights_that_a_local_file_system_gives_him() 
         touch 0/project 0/sticky/project; echo long > 0/tool
         chown 100001:500 0/project 0/sticky/project; chown 100001:100001 0/tool; chmod 4755 0/tool
         unshare -U sleep 1000 & container=$!; trap 'kill $container' EXIT
-        until [[ $(readlink /proc/$container/ns/user) != $(readlink /proc/self/ns/user) ]]; do sleep 0.01; done
+        until grep -qx sleep /proc/$container/comm; do sleep 0.01; done
         for map in uid_map gid_map; do echo 0 100000 65536 > /proc/$container/$map; done
         inside() { nsenter -U -t $container \"$@\"; }
         inside chmod 640 0/project
