@@ -78,7 +78,7 @@ fn root_of_a_user_namespace_keeps_set_group_id_on_a_plain_file_whose_group_is_ma
     let script = "cd 0; touch mapped unmapped program; chown 101000:101000 *; chgrp 500 unmapped
         arm() { chmod 2766 mapped unmapped; chmod 2776 program; }
         (cd /; exec unshare -U sleep 1000) & container=$!; trap 'kill $container' EXIT
-        until [[ $(readlink /proc/$container/ns/user) != $(readlink /proc/self/ns/user) ]]; do sleep 0.01; done
+        until grep -qx sleep /proc/$container/comm; do sleep 0.01; done
         for map in uid_map gid_map; do echo 0 100000 65536 > /proc/$container/$map; done
         arm; echo more | nsenter -U -t $container tee -a * >/dev/null; stat -c %a mapped unmapped program
         arm; nsenter -U -t $container truncate -s 1 *; stat -c %a mapped unmapped program";
