@@ -74,10 +74,13 @@ fn umount_returns_only_when_the_last_changes_are_durable() {
         node.wait_until_mounted();
         fs::write(farm.dir().join("helper"), include_str!("../../packaging/umount.fuse.allmend")).unwrap();
         node.set_failpoints(crate::rejoining::rig::NO_COMMITS);
-        fs::create_dir(node.path("shot")).unwrap();
+        // On a mount without a loop device, `mkdir` itself may be the one that waits. So there it is a part of the script.
+        if rustix::fs::major(rustix::fs::stat(node.root()).unwrap().st_dev) != 0 {
+            fs::create_dir(node.path("shot")).unwrap();
+        }
         let mut command = Command::new("bash");
         command.current_dir(farm.dir()).arg("-ec").arg(format!(
-            "if findmnt -t fuse.allmend $PWD/mnt/0; then sh helper $PWD/mnt/0; else umount mnt/0; fi; kill -9 {} || true",
+            "if findmnt -t fuse.allmend $PWD/mnt/0; then mkdir mnt/0/shot; sh helper $PWD/mnt/0; else umount mnt/0; fi; kill -9 {} || true",
             node.pid()
         ));
         let umount = farm.start(command);
