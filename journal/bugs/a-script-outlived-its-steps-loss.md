@@ -41,6 +41,9 @@ A third tester (a model) found three bugs that those fixes had caused.
 | `timeout 60 render \| cat` passed for an agent, and one swallowed error freed it. | A shell in the step's session is always a script. |
 | An agent was barred for good if its job had a mapping, or if its later jobs failed at a `stat`. | The tables say which kind the starter is. The status of a later job counts as hearing. |
 
+A fourth found one more of the first kind. An append of 3 MiB comes as several requests, and the kernel turns a later one's `EIO` into a short count. The job appended the rest again, so bytes were doubled in 6 of 45 jobs.
+Such an append now bars its job too: `a_job_does_not_append_again_what_a_short_count_has_hidden`.
+
 To confirm every write would end the rest too. It would also take write-behind from every mount of the unit, so it was kept to the descriptors whose close no shell checks.
 
 ## What is left

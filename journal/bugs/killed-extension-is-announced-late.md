@@ -44,3 +44,5 @@ For the owner, `a_killed_chown_reaches_its_own_kernel_while_the_files_lock_is_he
 ## Cost
 
 A `chown` of a file that is open here and elsewhere waits for one more `stat` of the node's own, up to 40 ms.
+
+The gate's check of sizes first started over whenever the lease had lapsed again. On a slow disk that is always, and `a_node_that_cannot_lengthen_its_lease_fills_no_page_however_long_the_disk_is_slow` hung. Reads now go on after one check.

@@ -396,3 +396,21 @@ fn a_takeover_fails_no_close_for_a_loss_on_another_machine() {
     closer.expect(&["close: None"]);
     rig.finish();
 }
+
+#[test]
+fn a_job_does_not_append_again_what_a_short_count_has_hidden() {
+    let rig = Rig::new(&[]);
+    rig.put("log", "old");
+    let follower = File::open(rig.path(1, "log")).unwrap();
+    let job = rig.job(
+        "fd = os.open('log', os.O_WRONLY | os.O_APPEND); data = bytes(30 << 20); pause()
+count = os.write(fd, data); attempt('rest', lambda: os.write(fd, data[count:]))",
+    );
+    rig.set_failpoints("fuse.write.before_reply hold 1");
+    job.go("half");
+    rig.node(0).wait_for_log("failpoint fuse.write.before_reply");
+    rig.replace_node(Fault::Kill, || {});
+    job.expect(&["rest: EIO"]);
+    drop(follower);
+    rig.finish();
+}

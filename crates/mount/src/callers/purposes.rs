@@ -99,6 +99,18 @@ pub fn is_printing(thread: u32) -> bool {
     matches!(super::syscall::raw_registers(thread), Some((libc::SYS_write | libc::SYS_writev, [1 | 2, ..])))
 }
 
+/// Whether `write` may be one of several requests for an append of `thread`. The kernel turns a later one's error into a short
+/// count, and the program then appends the rest again.
+pub fn may_append_in_pieces(thread: u32, write: &allmend_fuse::protocol::abi::TransferIn) -> bool {
+    match super::syscall::raw_registers(thread) {
+        Some((libc::SYS_write | libc::SYS_pwrite64, [_, _, count, ..])) if count == u64::from(write.size) => {
+            false
+        }
+        Some((libc::SYS_pwritev2, [.., flags])) if flags as libc::c_int & libc::RWF_APPEND != 0 => true,
+        _ => write.file_flags as libc::c_int & libc::O_APPEND != 0,
+    }
+}
+
 /// Whether `thread` is only testing for a file or expanding a pattern. Shells take any error of those for "no such file".
 pub fn is_probing(thread: u32) -> bool {
     match super::syscall::raw_registers(thread) {

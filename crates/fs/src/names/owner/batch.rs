@@ -63,6 +63,7 @@ impl Fs {
         let made = self.provisionally(async |provisional| {
             let Some(guard) = guard else { return Ok(()) };
             let locked = provisional.load_unread(dir, guard).await?;
+            env::failpoint("fs.update.owner_before_decision").await;
             self.stop_caching(&locked).await;
             let orders = join_all(members.iter().map(|member| self.accept(member.order))).await;
             if members.len() > 1 {

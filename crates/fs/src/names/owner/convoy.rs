@@ -97,6 +97,7 @@ impl Fs {
                 members.push(member);
             }
         }
+        env::failpoint("fs.update.owner_before_decision").await;
         for inode in &scope.inodes {
             self.stop_caching(inode).await;
         }

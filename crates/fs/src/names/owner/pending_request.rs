@@ -63,7 +63,7 @@ pub struct Order {
     term_end: Instant,
     /// A moment after which its caller has been waiting.
     seen_waiting: Option<Instant>,
-    is_accepted: bool,
+    pub(super) is_accepted: bool,
 }
 
 impl Order {

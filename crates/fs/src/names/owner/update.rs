@@ -219,7 +219,9 @@ impl Fs {
     where
         E: AsMut<[Edit<'a>]> + IntoIterator<Item = Edit<'a>>,
     {
-        failpoint("fs.update.owner_before_decision").await;
+        if !order.is_accepted {
+            failpoint("fs.update.owner_before_decision").await;
+        }
         // From here on nobody is shown the old state, so the change takes effect before the asker is recovered,
         // however long it takes. Whoever resolves a dead asker's link therefore finds it.
         for inode in inodes {

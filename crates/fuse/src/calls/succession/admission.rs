@@ -204,7 +204,10 @@ impl Adapter {
             && let Some(mark) = half_made.remove(&admitted.unique)
         {
             admitted.mark.set(Some(mark));
-            succession.jobs.leave_in_doubt(request.header.thread);
+            succession.jobs.leave_in_doubt(
+                request.header.thread,
+                request.peek().ok().filter(|_| opcode == Opcode::Write),
+            );
             if matches!(opcode, Opcode::Rename | Opcode::Rename2) {
                 self.follow_failed(request);
             }

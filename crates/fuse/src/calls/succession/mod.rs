@@ -43,6 +43,7 @@ pub use self::descriptors::open_inodes;
 pub use self::dismissed::note_dismissal;
 use self::risks::Risks;
 use super::Adapter;
+use crate::protocol::abi::TransferIn;
 use crate::tables::{Note, Record, Tables};
 
 /// A thread, and the process group that it was in when it called.
@@ -127,7 +128,8 @@ pub trait Jobs {
     }
 
     /// Notes that the call of `thread` is about to fail, since the last node may or may not have carried it out.
-    fn leave_in_doubt(&self, _thread: u32) {}
+    /// If it is a `write`, its program may not get to see the error.
+    fn leave_in_doubt(&self, _thread: u32, _write: Option<TransferIn>) {}
 
     /// Whether any job is barred.
     fn is_any_barred(&self) -> bool;

@@ -14,6 +14,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_env::{sleep, spawn, timeout};
+use allmend_fuse::protocol::abi::TransferIn;
 use allmend_fuse::tables::{Note, Tables};
 use allmend_fuse::{Holder, Jobs, Loss, Member};
 use futures::future::LocalBoxFuture;
@@ -24,7 +25,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use self::endings::Endings;
 use self::list::{List, group_exists, process_of, process_to_bar};
 use super::processes::{self, Process, numbers_in};
-use crate::callers::purposes::{is_printing, is_probing};
+use crate::callers::purposes::{is_printing, is_probing, may_append_in_pieces};
 use crate::mountpoint::Connection;
 use crate::threads::spawn_blocking;
 
@@ -182,14 +183,16 @@ impl Jobs for Barred {
         })
     }
 
-    fn leave_in_doubt(&self, thread: u32) {
+    fn leave_in_doubt(&self, thread: u32, write: Option<TransferIn>) {
         // A server would pass the error on. Its client repeats the call if it hears nothing.
         if self.0.kills_losers {
             _ = self.0.kill([self.member(thread)]);
-        } else if is_printing(thread)
+        } else if write.is_some_and(|it| is_printing(thread) || may_append_in_pieces(thread, &it))
             && let Ok(news) = List::for_losers(&[(self.member(thread), Loss::Work)])
         {
-            tracing::warn!("every call of the job of thread {thread} fails, since its output may have a gap");
+            tracing::warn!(
+                "every call of the job of thread {thread} fails, since its output may have a gap or a double"
+            );
             self.0.change(|list| list.add(news));
             self.0.verdicts.take();
         }
