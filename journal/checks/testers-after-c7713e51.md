@@ -8,6 +8,8 @@ Each tester was a model, had Linux 6.18, and wrote none of the code. Each bug ha
 | `38eab440` | Mappings, direct reads and rings, also in containers | 6 | 2 |
 | `38eab440` | The ways to mount, 800,000 names, backups | 6 | 1, in part |
 | The fixes up to `8e6a5521` | Barred jobs, SMB, overlays, the trash, scrub | 8 | 6 |
+| Up to `f35b03b7` | Futexes, quotas for mappings, reloads, unmounting | 5 | 5 |
+| Up to `708331cc` | Writes of many segments, overflows, the tools beside silent nodes | 2 | 1 |
 
 The record had 613,286 calls and 9,046 shell jobs, under 420 random faults. No confirmed data was lost, no read was stale, and `fsck` was clean. Eight of its nine finds took an aimed fault.
 Of the 322 promises, 55 held, 15 held in part, 14 broke and 238 were not reached. An earlier record, of `c7713e51` itself, had 171 that held, 14 that broke and 137 that it did not reach.
@@ -21,6 +23,25 @@ On `c7713e51` the test fails within 100 faults, since later jobs no longer succe
 
 The test first demanded that no job fail on a healthy node. SQLite did, since the first `fsync` of a file that has lost a write reports that on any node. The test now allows just that error, by SQLite's own log.
 
+## Still open from these
+
+After a takeover or an upgrade, `pwritev` in equal pieces through an older descriptor tore 70% of another node's reads. By reading, `placing.rs` never clears `may_be_in_a_call` for such calls.
+One unlock still says `EIO` after another node has died with the file mapped.
+
+## Second readings
+
+A tester read the older tests that the fixes for barred jobs had changed. Three are a little weaker. "Execute beside a write" is played only with a page, since no other write stays buffered there.
+The crowds rest for 10 s again, which also lets them settle longer. The simulated kernel forgives `EACCES` from the whole of the node's own read, and the real one only from the read itself.
+
+These changes have had no second reader:
+
+- `umount_returns_only_when_the_last_changes_are_durable`, which no longer tests the unmount helper's own wait;
+- the gateways' tests, which moved to NFS 4, `set_id` and `handle_on_a_dead_mount.py`;
+- the tests of freed files in `coherence/removing.rs`, `coherence/retrying.rs` and `exactness/names.rs`;
+- the counts of commits of a database and of a ring, the hidden ring, the stalled `chown`, and the waits for a user namespace;
+- the failpoint `fs.update.owner_before_decision`, which now comes before a batch or a convoy accepts its calls. A test of a killed removal had stopped the owner after that, and failed.
+
 ## Not tried
 
-Linux 6.1 and 6.12 under load, NFS with the kernel's client, and the whole of a package's installation.
+No tester has tried the fixes after `708331cc`, among them those of partitions and of shared directories, nor those of late writes.
+Nobody has run the final code on real LIO or Linux 7.3. Also untried are Linux 6.1 and 6.12 under load, NFS with the kernel's client, and the whole of a package's installation.
