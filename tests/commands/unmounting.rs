@@ -65,6 +65,22 @@ fn a_node_that_is_killed_with_its_watchdog_as_it_drops_its_spare_mount_really_ex
     });
 }
 
+/// Stops the node's commits, and makes a directory. A `mkdir` that must wait for one is let go, and another is tried.
+fn make_unsaved_directory(node: &Node) -> String {
+    let is_made_unsaved = |name: &String| {
+        node.set_failpoints(crate::rejoining::rig::NO_COMMITS);
+        let (path, (done, made)) = (node.path(name), std::sync::mpsc::channel());
+        std::thread::spawn(move || done.send(fs::create_dir(path)));
+        let is_unsaved = made.recv_timeout(Duration::from_secs(3)).map(Result::unwrap).is_ok();
+        if !is_unsaved {
+            node.clear_failpoints();
+            made.recv().unwrap().unwrap();
+        }
+        is_unsaved
+    };
+    (0..20).map(|number| format!("shot{number}")).find(is_made_unsaved).expect("each has waited for a commit")
+}
+
 /// The node is killed as `umount` returns, as by a loss of power.
 #[test]
 fn umount_returns_only_when_the_last_changes_are_durable() {
@@ -73,8 +89,7 @@ fn umount_returns_only_when_the_last_changes_are_durable() {
         let node = farm.spawn(0, |command| _ = command.args(options));
         node.wait_until_mounted();
         fs::write(farm.dir().join("helper"), include_str!("../../packaging/umount.fuse.allmend")).unwrap();
-        node.set_failpoints(crate::rejoining::rig::NO_COMMITS);
-        fs::create_dir(node.path("shot")).unwrap();
+        let shot = make_unsaved_directory(&node);
         let mut command = Command::new("bash");
         command.current_dir(farm.dir()).arg("-ec").arg(format!(
             "if findmnt -t fuse.allmend $PWD/mnt/0; then sh helper $PWD/mnt/0; else umount mnt/0; fi; kill -9 {} || true",
@@ -84,7 +99,7 @@ fn umount_returns_only_when_the_last_changes_are_durable() {
         assert_eq!(umount.wait_for_exit(Duration::from_secs(1)), None, "{options:?}: {}", umount.log());
         node.clear_failpoints();
         assert!(umount.wait().success(), "{}", umount.log());
-        assert!(farm.mount(1).path("shot").is_dir());
+        assert!(farm.mount(1).path(shot).is_dir());
     }
 }
 
