@@ -1,6 +1,6 @@
 # What the fixes since `c7713e51` cost
 
-Release builds of `c7713e51` and `f35b03b7` took turns, three times each, on an otherwise idle machine with 32 cores. Every mount had `--rejoin`. Each run is given, in order. None had a wrong answer, an error or a hung call.
+Release builds of `c7713e51` and of a later commit took turns, three times each, on an otherwise idle machine with 32 cores. Every mount had `--rejoin`. Each run is given, in order. None had a wrong answer, an error or a hung call.
 
 | | `c7713e51` | `f35b03b7` |
 |---|---|---|
@@ -11,10 +11,22 @@ Release builds of `c7713e51` and `f35b03b7` took turns, three times each, on an 
 | `dd bs=4k`, MB/s | 74; 77; 82 | 17; 17; 15 |
 | `dd bs=1M`, MB/s | 1,149; 1,192; 1,193 | 507; 564; 501 |
 
+| | `c7713e51` | `2e3eefdc` |
+|---|---|---|
+| `farm`, operations a second | 55,324; 67,249; 71,140 | 35,520; 35,385; 36,556 |
+| `stream`, MiB/s written | 2,197; 2,280; 2,240 | 1,661; 1,686; 1,871 |
+| A death: the longest wait on a healthy node, ms | 498; 431; 460 | 14,580; 13,990; 14,170 |
+| The same for untouched files | 124; 88; 51 | 10,880; 10,670; 10,700 |
+| `dd bs=4k`, MB/s | 66; 79; 68 | 12; 13; 17 |
+| `dd bs=1M`, MB/s | 1,150; 1,211; 1,087 | 478; 536; 533 |
+
     allmend measure --rejoin --case farm -- --warm-up 3s -d 6s
     allmend measure --rejoin --nodes 8 --case stream -- --warm-up 2s -d 4s
     allmend measure --rejoin --fault kill --every 8 --down 3 -- --rate 40000 --warm-up 8s -d 8s
 
 `dd` wrote 20 MB and 1 GB on a mount of `allmend up --nodes 2 --rejoin`. It writes to its standard output, and [each such write now waits for the disk](../bugs/a-script-outlived-its-steps-loss.md).
 
-A death costs a quarter of a second more for files that the dead node had only cached. That has not been traced to a commit.
+At `f35b03b7`, a death costs a quarter of a second more for files that the dead node had only cached. That has not been traced to a commit.
+
+**The fixes between `f35b03b7` and `2e3eefdc` halve the rate of `farm`,** to less than the promised 40,000. The run with a death asks for that rate, so much of its waits is probably a backlog. It was not repeated at a lower rate.
+Neither is traced. The nodes take 28 of the 32 cores, mostly in their main threads. Suspects are the scans of `/proc` for holders, the looks at writers' calls, the sweeps that ask every node, and the checks for overflow.

@@ -23,6 +23,18 @@ On `c7713e51` the test fails within 100 faults, since later jobs no longer succe
 
 The test first demanded that no job fail on a healthy node. SQLite did, since the first `fsync` of a file that has lost a write reports that on any node. The test now allows just that error, by SQLite's own log.
 
+## The earlier testers' reproducers
+
+On `2e3eefdc`, 212 cases had ended when the run was cut off for time. Controls were not run.
+
+| Cases | Outcome |
+|---|---|
+| 180 | The bug was not seen. |
+| 2 | It shows: a takeover or an upgrade with many open files is slow. |
+| 13 | No verdict. They are of the NFS gateway and, as far as they were looked at, ask for NFS 3, which is off. |
+| 15 | No verdict: the programs in C, for which their runner crashes before it starts them. |
+| 2 | No verdict: a link in an overlay, which now says `EXDEV`, and `killed_job_hangs`, which was not traced. |
+
 ## Still open from these
 
 After a takeover or an upgrade, `pwritev` in equal pieces through an older descriptor tore 70% of another node's reads. By reading, `placing.rs` never clears `may_be_in_a_call` for such calls.
