@@ -48,6 +48,7 @@ The crowds rest for 10 s again, which also lets them settle longer. The simulate
 These changes have had no second reader:
 
 - `umount_returns_only_when_the_last_changes_are_durable`, which no longer tests the unmount helper's own wait;
+- `read_from_another_mount.py killed`, whose `fsync` failed in 3 of 10 runs or more since a lost copy is now reported. It allows one `EIO`, only if the node has logged that loss, and still demands the later write;
 - the gateways' tests, which moved to NFS 4, `set_id` and `handle_on_a_dead_mount.py`;
 - the tests of freed files in `coherence/removing.rs`, `coherence/retrying.rs` and `exactness/names.rs`;
 - the counts of commits of a database and of a ring, the hidden ring, the stalled `chown`, and the waits for a user namespace;

@@ -2,7 +2,7 @@
 # Reads into shared mappings, and what it may cost to keep them. The argument names one of the scenes below. `volumes` is the
 # bug, and `one_volume` its control. The others guard against what attempts to fix that and other bugs of mappings have brought.
 # Run as root: ALLMEND=path/to/allmend ./read_from_another_mount.py SCENE     Exit 1: the bug is there; 0: it is not; 2: no setup.
-import ctypes, mmap, os, signal, subprocess, sys, tempfile, threading, time, traceback
+import ctypes, errno, mmap, os, signal, subprocess, sys, tempfile, threading, time, traceback
 
 ALLMEND = os.environ.get("ALLMEND", "allmend")
 if os.getpid() != 1:  # Start again in namespaces of our own. Every process and mount ends with them.
@@ -76,7 +76,13 @@ def killed():
     nodes["e"].send_signal(signal.SIGCONT), time.sleep(0.3)
     os.kill(job, signal.SIGKILL), os.waitpid(job, 0)
     threading.Timer(0.1, nodes["b"].send_signal, [signal.SIGCONT]).start()
-    os.pwrite(later, b"2" * 4096, 0), os.fsync(later), time.sleep(1)
+    os.pwrite(later, b"2" * 4096, 0)
+    try:
+        os.fsync(later)
+    except OSError as error:  # The job's copy may have been lost, and that is reported once.
+        assert error.errno == errno.EIO and "a copy into a mapping" in open(f"{D}/a.log").read()
+        os.fsync(later)
+    time.sleep(1)
     return os.pread(later, 8, 0) != b"2" * 8
 
 def overlay():
