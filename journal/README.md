@@ -504,6 +504,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Calls that are refused do harm](bugs/refused-calls-do-harm.md)
 - [A node missed a directory's move for good](bugs/a-newcomer-missed-a-long-rename.md)
 - [An answer that made no sense was taken for a "no"](bugs/nonsense-was-taken-for-a-no.md)
+- [Timeouts were discarded, and errors swallowed](bugs/timeouts-were-discarded.md)
 - [A free lock, and a `fallocate` on a leaving node, said `EINTR`](bugs/two-calls-said-eintr-without-cause.md)
 - [A second link of an `O_TMPFILE` said `ENOENT`](bugs/a-second-link-of-an-unnamed-file-failed.md)
 - [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)

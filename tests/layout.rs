@@ -104,11 +104,11 @@ fn cycle(files: &BTreeMap<PathBuf, String>) -> Option<Vec<String>> {
     uses.keys().find_map(|folder| cycle_from(&uses, &[folder]))
 }
 
-fn children(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
+pub fn children(dir: &Path) -> impl Iterator<Item = PathBuf> + use<> {
     fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path())
 }
 
-fn sources(path: PathBuf) -> Vec<PathBuf> {
+pub fn sources(path: PathBuf) -> Vec<PathBuf> {
     match path.is_dir() {
         true => children(&path).flat_map(sources).collect(),
         false => Vec::from_iter(path.extension().is_some_and(|ending| ending == "rs").then_some(path)),

@@ -12,4 +12,5 @@ mod posix;
 mod recovery;
 mod rejoining;
 mod rights;
+mod timeouts;
 mod workstations;

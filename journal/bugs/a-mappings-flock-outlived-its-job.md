@@ -11,11 +11,11 @@ A read-ahead holds back the `RELEASE`, and [only a `FLUSH` waited for that](floc
 ## Fix
 
 Before a node reports one of its own locks as an obstacle, it waits for the file's fills that are under way, if a descriptor that has taken a lock has been closed and not yet released
-(`unmappings_heard`, in `fuse/src/cache/mod.rs`). It waits for no more than 5 s, so in a longer stall of the disk such a lock is still found until the stall ends.
+(`unmappings_heard`, in `fuse/src/cache/mod.rs`). That wait first had a limit of 5 s, after which a review saw that the lock was found after all. It now has none, since no fill waits for an advisory lock.
 
 ## Test
 
-`exactness::closing::a_flock_that_only_a_mapping_has_kept_ends_with_that`.
+`exactness::closing::a_flock_that_only_a_mapping_has_kept_ends_with_that`, and `so_it_does_however_long_its_read_ahead_takes`.
 
 ## Cost
 

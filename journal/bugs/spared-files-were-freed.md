@@ -21,6 +21,8 @@ A cached lock looks like a pin, so the dead node may seem to have had a whole tr
 
 A node that rejoins takes one that has stated nothing to rejoin too.
 
+A review saw that any round of calling in space freed them all, even one that came only because the groups were busy. Now only a round after one that has found too little does (`they_stay_if_space_is_called_in_and_none_is_lacking`).
+
 ## Cost
 
 One question to a keeper for each file that a full ledger frees in that minute. A dead node's rows take memory until the first change of the view after it.

@@ -4,7 +4,7 @@ use std::fs;
 
 use allmend_disk::control::Control;
 
-use crate::common::Farm;
+use crate::common::{Farm, Mapping};
 
 /// It reads through so many of its pages that the kernel reads ahead: half a MiB for each argument.
 const TOOL: &str = "
@@ -65,4 +65,24 @@ for index, node in enumerate("01"):
     fcntl.flock(prober, fcntl.LOCK_EX | fcntl.LOCK_NB)
     os.close(prober)"#,
     );
+}
+
+#[test]
+fn so_it_does_however_long_its_read_ahead_takes() {
+    let farm = Farm::new(2);
+    fs::write(farm.path(0, "file"), [1; 1 << 16]).unwrap();
+    let [holder, prober] = [0, 1].map(|node| fs::File::open(farm.path(node, "file")).unwrap());
+    holder.lock_shared().unwrap();
+    let mapping = Mapping::new(&holder, 1 << 16, false);
+    drop(holder);
+    farm.node(0).set_failpoints("fuse.fill.begin sleep:7000");
+    // SAFETY: exactly the mapping, and the advice changes no byte.
+    #[allow(unsafe_code)]
+    let advised = unsafe { libc::madvise(mapping.address().cast(), 1 << 16, libc::MADV_WILLNEED) };
+    assert_eq!(advised, 0);
+    farm.node(0).wait_for_failpoint("fuse.fill.begin");
+    drop(mapping);
+    prober.try_lock().unwrap();
+    drop(prober);
+    farm.finish();
 }

@@ -350,11 +350,21 @@ fn reads_across_the_end_of_a_file_get_its_bytes_once() {
 
 #[test]
 fn a_plain_call_follows_a_rings_transfer_at_the_position_or_is_refused() {
+    follow_a_ring(&[(WRITE, WRITE), (READ, WRITE), (READ, READ)], "");
+}
+
+#[test]
+fn a_plain_write_follows_a_rings_or_is_refused_though_no_look_at_them_ends() {
+    follow_a_ring(&[(WRITE, WRITE)], "mount.position.before_look hold");
+}
+
+fn follow_a_ring(pairs: &[(u8, u8)], failpoints: &str) {
     if is_left_to_another_process() {
         return;
     }
     let farm = Farm::new(1);
-    for (operation, next) in [(WRITE, WRITE), (READ, WRITE), (READ, READ)] {
+    farm.node(0).set_failpoints(failpoints);
+    for &(operation, next) in pairs {
         let (path, mut buffer) = (farm.path(0, "file"), *b"ab");
         fs::write(&path, "abcd").unwrap();
         let file = File::options().read(true).write(true).open(&path).unwrap();

@@ -63,7 +63,7 @@ mod tests {
     use std::time::Duration;
 
     use super::*;
-    use crate::{block_on, sleep, timeout};
+    use crate::{block_on, pause_for, sleep, timeout};
 
     #[test]
     fn an_alarm_rings_each_time_and_never_for_a_wait_that_was_cancelled() {
@@ -71,7 +71,7 @@ mod tests {
         block_on(async {
             let mut alarm = Alarm::default();
             for _ in 0..10 {
-                let _ = timeout(Duration::ZERO, alarm.sleep_until(now() + ms(2))).await;
+                pause_for(Duration::ZERO, alarm.sleep_until(now() + ms(2))).await;
                 sleep(ms(4)).await;
                 let deadline = now() + ms(5);
                 timeout(ms(10_000), alarm.sleep_until(deadline)).await.unwrap();

@@ -24,7 +24,7 @@ pub use faults::{Bug, failpoint, planted, reached};
 pub use known_bugs::{known_bug, known_race, skipped};
 pub use lobby::Lobby;
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
-pub use time::{Elapsed, Instant, now, sleep, sleep_until, timeout, wall_clock};
+pub use time::{Elapsed, Instant, now, pause_for, sleep, sleep_until, timeout, wall_clock};
 pub use turns::{Crowd, Pace};
 
 /// A random number: unguessable in a real process, drawn from the seed in the simulator.

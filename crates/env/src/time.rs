@@ -143,3 +143,10 @@ pub fn timeout<F: Future>(duration: Duration, future: F) -> impl Future<Output =
         .await
     }
 }
+
+/// Runs `future` for at most `duration`, and does not say whether it has ended. So this proves nothing: whatever follows
+/// must look for itself, or be right either way. `tests/timeouts.rs` forbids other ways to discard an [`Elapsed`].
+pub fn pause_for<F: Future>(duration: Duration, future: F) -> impl Future<Output = ()> {
+    let limited = timeout(duration, future);
+    async move { limited.await.map_or((), drop) }
+}

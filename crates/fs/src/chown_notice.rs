@@ -74,7 +74,7 @@ impl Fs {
                 };
                 tokio::select! {
                     biased;
-                    answer = fs.ask::<()>(node, peers::CHOWN_NOTICE, &dir) => answer.is_some(),
+                    answer = fs.ask::<()>(node, peers::CHOWN_NOTICE, &dir) => answer.is_ok(),
                     _ = views.wait_for(has_no_lease) => false,
                 }
             };

@@ -137,15 +137,15 @@ impl Fs {
         self.cluster.refresh_view(newest).await;
         let search = async |node: NodeId| {
             if node == self.cluster.me() {
-                return self.journaled_inode(addr);
+                return Ok(self.journaled_inode(addr));
             }
-            let found: Option<Option<FileId>> =
-                self.ask_since(Protocols::FILE_HANDLES, node, peers::JOURNALED_INODE, &addr.0).await;
+            let answer = self.ask_since(Protocols::FILE_HANDLES, node, peers::JOURNALED_INODE, &addr.0).await;
+            let found: Option<Option<FileId>> = self.make_sure(node, answer).await?;
             _ = self.cluster.views().wait_for(|view| view.standing(node) != Some(Standing::Expired)).await;
-            found.flatten().filter(|file| file.block() == addr && self.is_plausible(*file))
+            Ok(found.flatten().filter(|file| file.block() == addr && self.is_plausible(*file)))
         };
         let nodes = self.members().into_iter().filter(|node| chosen(node.slot));
-        Ok(join_all(nodes.map(search)).await.into_iter().flatten().collect())
+        join_all(nodes.map(search)).await.into_iter().filter_map(Result::transpose).collect()
     }
 
     fn journaled_inode(&self, addr: BlockAddr) -> Option<FileId> {

@@ -98,7 +98,7 @@ impl Fs {
         let ask = |node| self.ask(node, peers::FREED, &file);
         let mut answers = FuturesUnordered::from_iter(others.map(ask));
         while let Some(answer) = answers.next().await {
-            if let Some(Some(fields)) = answer {
+            if let Ok(Some(fields)) = answer {
                 return Some(fields);
             }
         }

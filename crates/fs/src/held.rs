@@ -82,7 +82,7 @@ impl Fs {
         let answer = spawn(async move {
             let ask = async |files: &[FileId]| match is_me {
                 true => Some(fs.held_here(files.to_vec()).await),
-                false => fs.ask_since(Protocols::HOLDERS, node, peers::HELD, &files).await,
+                false => fs.ask_since(Protocols::HOLDERS, node, peers::HELD, &files).await.ok(),
             };
             let answers = tokio::select! {
                 biased;

@@ -44,7 +44,7 @@ impl Fs {
             let is_passed_on = tokio::select! {
                 biased;
                 _ = self.cluster.stopped() => return,
-                answer = async { self.ask::<()>(first?, SPREAD, &files).await } => answer.is_some(),
+                answer = async { self.ask::<()>(first?, SPREAD, &files).await.ok() } => answer.is_some(),
                 _ = views.wait_for(|view| view.active().next() != first) => false,
             };
             if !is_passed_on {

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{sleep, timeout};
+use allmend_env::{pause_for, sleep};
 use bytes::Bytes;
 
 use crate::path::Path;
@@ -57,7 +57,7 @@ pub(crate) async fn follow(session: Rc<Session>, path: Rc<Path>) {
         refresh(&session, &path).await;
         sleep(EAGER_POLL).await;
         if session.paths.borrow().iter().any(|path| session.is_carrier(path)) {
-            let _ = timeout(POLL - EAGER_POLL, path.access_changed.notified()).await;
+            pause_for(POLL - EAGER_POLL, path.access_changed.notified()).await;
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{now, timeout};
+use allmend_env::{now, pause_for};
 
 use crate::disk::Owned;
 use crate::identity::Identity;
@@ -46,7 +46,7 @@ impl Aside {
         session.0.on_trial_until.set(now() + LOGIN_MAX);
         session.0.add_path(portal, port, None);
         let path = session.0.paths.borrow().first()?.clone();
-        let _ = timeout(LOGIN_MAX, session.0.until(|| path.state.get() != State::Untried)).await;
+        pause_for(LOGIN_MAX, session.0.until(|| path.state.get() != State::Untried)).await;
         path.is_up().then_some(Aside { session, path })
     }
 

@@ -8,7 +8,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{now, random, reached, sleep, timeout};
+use allmend_env::{now, pause_for, random, reached, sleep, timeout};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
@@ -220,7 +220,7 @@ async fn list_portals(portal: &Portal, link: &mut Link) -> io::Result<Vec<(Socke
 /// Gives the paths that are `awaited` some time to end their first logins.
 async fn await_logins(session: &Session, patience: Duration, awaited: impl Fn(&Path) -> bool) {
     let is_pending = |path: &Rc<Path>| path.state.get() == State::Untried && awaited(path);
-    let _ = timeout(patience, session.until(|| !session.paths.borrow().iter().any(is_pending))).await;
+    pause_for(patience, session.until(|| !session.paths.borrow().iter().any(is_pending))).await;
 }
 
 fn refuse_other_luns(session: &Session, first: &Path) -> Result<()> {
@@ -261,7 +261,7 @@ async fn choose(session: &Rc<Session>, rule: Rule) {
     let paths = session.all_paths();
     if paths.len() > rule.paths_max() {
         let states = paths.iter().map(|path| alua::refresh(session, path));
-        let _ = timeout(STRAGGLER_TIMEOUT, join_all(states)).await;
+        pause_for(STRAGGLER_TIMEOUT, join_all(states)).await;
         if rule == Rule::OneGroup {
             tracing::info!(
                 "this disk is Linux's LIO or FreeBSD's target, which cannot end the writes of a portal group that is lost; using one \

@@ -293,9 +293,8 @@ impl Path {
         if !asked.is_zero() {
             let brief = asked.min(RESPITE_MAX_ON_THE_ONLY_PATH);
             let is_meant = || session.all_paths().iter().all(|path| path.is_dismissed.get());
-            let _ =
-                allmend_env::timeout(brief, session.until(|| !session.has_carrier() && !is_meant())).await;
-            let _ = allmend_env::timeout(asked - brief, session.until(|| !session.has_carrier())).await;
+            allmend_env::pause_for(brief, session.until(|| !session.has_carrier() && !is_meant())).await;
+            allmend_env::pause_for(asked - brief, session.until(|| !session.has_carrier())).await;
         }
         self.is_dismissed.set(false);
     }
@@ -404,6 +403,6 @@ impl Path {
 async fn stay_away(session: &Session, pause: Duration) {
     sleep(pause.min(RESPITE_MAX_ON_THE_ONLY_PATH)).await;
     if let Some(rest) = pause.min(RESPITE_MAX).checked_sub(RESPITE_MAX_ON_THE_ONLY_PATH) {
-        let _ = allmend_env::timeout(rest, session.until(|| !session.has_carrier())).await;
+        allmend_env::pause_for(rest, session.until(|| !session.has_carrier())).await;
     }
 }

@@ -17,7 +17,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, reached, sleep, timeout};
+use allmend_env::{Instant, failpoint, now, pause_for, reached, sleep, timeout};
 
 use crate::alua::Access;
 use crate::keys::Proof;
@@ -238,7 +238,7 @@ impl Registrar {
             .min();
         let changed = self.session.changed.notified();
         match due {
-            Some(due) => _ = timeout(due.saturating_duration_since(now()).max(RETRY_PAUSE), changed).await,
+            Some(due) => pause_for(due.saturating_duration_since(now()).max(RETRY_PAUSE), changed).await,
             None => changed.await,
         }
     }

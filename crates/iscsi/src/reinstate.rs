@@ -13,7 +13,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{now, reached, sleep, spawn, timeout};
+use allmend_env::{now, pause_for, reached, sleep, spawn};
 use futures::future::join_all;
 
 use crate::aside::Aside;
@@ -58,7 +58,7 @@ pub(crate) async fn end_sessions(session: &Rc<Session>, status: &[u8], victim: u
         spawn(Takeover { session: session.clone(), listed: listed.clone(), nexus: nexus.clone() }.run())
     }));
     if session.vendor.get() == Vendor::Allmend {
-        let _ = timeout(PATIENCE, takeovers).await;
+        pause_for(PATIENCE, takeovers).await;
         return true;
     }
     takeovers.await.into_iter().all(|has_ended| has_ended) && names_all_of(status, victim)

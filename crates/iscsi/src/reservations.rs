@@ -45,7 +45,7 @@ impl Fencing for Initiator {
             return Err(error);
         }
         let are_admitted = || !session.paths.borrow().iter().any(|path| path.awaits_admission());
-        let _ = allmend_env::timeout(ADMISSION_TIMEOUT, session.until(are_admitted)).await;
+        allmend_env::pause_for(ADMISSION_TIMEOUT, session.until(are_admitted)).await;
         Ok(())
     }
 

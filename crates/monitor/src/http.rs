@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::net::{Listener, Stream};
-use allmend_env::{Lobby, timeout, yield_now};
+use allmend_env::{Lobby, pause_for, yield_now};
 use futures::future::LocalBoxFuture;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
@@ -23,7 +23,7 @@ pub(crate) async fn serve(listener: Listener, page: Page) {
     loop {
         let (stream, _) = listener.accept().await;
         let page = page.clone();
-        lobby.admit(async move { drop(timeout(PATIENCE, answer(stream, &page)).await) });
+        lobby.admit(async move { pause_for(PATIENCE, answer(stream, &page)).await });
         // A client that has asked already is not to be turned out by those queued behind it.
         yield_now().await;
     }

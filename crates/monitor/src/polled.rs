@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, spawn, timeout};
+use allmend_env::{Instant, now, pause_for, spawn};
 
 /// How long a page waits for a new figure, before it shows the last.
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -31,7 +31,7 @@ impl<T: Clone + Default + 'static> Polled<T> {
                 this.value.replace(value);
                 this.due.set(Some(now() + this.life));
             });
-            _ = timeout(PATIENCE, renewal).await;
+            pause_for(PATIENCE, renewal).await;
         }
         self.value.borrow().clone()
     }

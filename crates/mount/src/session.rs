@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use allmend_cluster::Stopped;
-use allmend_env::{Task, now, spawn, timeout, yield_now};
+use allmend_env::{Task, now, pause_for, spawn, timeout, yield_now};
 use allmend_format::SECTOR_BYTES;
 use allmend_fs::Fs;
 use allmend_fuse::protocol::abi::InHeader;
@@ -241,7 +241,9 @@ impl Session {
             }
             if !was_mounted {
                 let place = Arc::clone(&mountpoint);
-                _ = timeout(DROPPING_MAX, spawn_blocking(move || place.drop_root_acl())).await;
+                if timeout(DROPPING_MAX, spawn_blocking(move || place.drop_root_acl())).await.is_err() {
+                    tracing::warn!("the kernel may keep the ACL of the mount's root");
+                }
             }
             if !was_mounted && (adapter.has_open_files_with_pages() || adapter.has_open_directories()) {
                 let place = Arc::clone(&mountpoint);
@@ -275,7 +277,7 @@ impl Session {
             // locks stay until what the kernel was told has timed out.
             let timed_out = adapter.fs().cluster().lease_end();
             if !adapter.is_unmounted() {
-                let _ = timeout(timed_out.saturating_duration_since(now()), &mut requests).await;
+                pause_for(timed_out.saturating_duration_since(now()), &mut requests).await;
             }
             adapter.fs().unmount().await.map(|()| ending)
         };

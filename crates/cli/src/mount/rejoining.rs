@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use allmend_cluster::wait_for_peers;
 use allmend_env::net::Listener;
-use allmend_env::{block_on, sleep, timeout};
+use allmend_env::{block_on, pause_for, sleep};
 use allmend_format::{Superblock, VolumeId};
 use allmend_fs::{Config, Fs, VolumeError};
 use allmend_iscsi::Disk;
@@ -143,7 +143,7 @@ impl Args {
                 disk
             }
         };
-        _ = timeout(PORTS_MAX, wait_for_ports(self.listen.into_iter().chain(self.metrics), None)).await;
+        pause_for(PORTS_MAX, wait_for_ports(self.listen.into_iter().chain(self.metrics), None)).await;
         Fs::mount(disk, config.clone()).await.with_context(|| format!("cannot join {} again", self.disk.url))
     }
 

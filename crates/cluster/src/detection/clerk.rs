@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{reached, sleep, timeout};
+use allmend_env::{pause_for, reached, sleep};
 use allmend_format::view::Roster;
 use allmend_format::{Feature, NodeId};
 use bytes::Bytes;
@@ -52,7 +52,7 @@ impl Registrant {
             send(clerk, Petition::encode(petitions));
             let patience = self.timing.suspect_after + self.clock.lateness() * 2;
             let is_settled = |roster: &Roster| is_granted(roster) || !roster.trusts(clerk);
-            let _ = timeout(patience, self.views.wait_for(is_settled)).await;
+            pause_for(patience, self.views.wait_for(is_settled)).await;
         }
         Ok(is_granted(&self.views.roster()))
     }

@@ -150,7 +150,7 @@ impl Fs {
             bequest.trustees.extend(&asked);
             let ask = |node: &NodeId| self.ask_since(Protocols::TRUSTS, *node, ENTRUST, &bequest.estate);
             let answers = join_all(asked.iter().map(ask)).await;
-            for (refuser, _) in asked.iter().zip(answers).filter(|(_, answer)| *answer != Some(true)) {
+            for (refuser, _) in asked.iter().zip(answers).filter(|(_, answer)| *answer != Ok(true)) {
                 bequest.trustees.retain(|node| node != refuser);
             }
         }
@@ -196,7 +196,7 @@ impl Fs {
             let had_all =
                 self.unless_unrecoverable(*node, self.ask(*node, END_TRUST, &bequest.estate.id)).await;
             // Whoever has passed over a trustee has had a view in which it had expired. The turns have brought that here.
-            matches!(had_all, Ok(Some(true)))
+            matches!(had_all, Ok(Ok(true)))
                 && self.cluster.view().standing(*node).is_some_and(|it| it != Standing::Expired)
         };
         self.unless_stopped(async { Ok(join_all(bequest.trustees.iter().map(end)).await.contains(&true)) })

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::Standing;
-use allmend_env::{failpoint, reached, sleep, spawn, timeout};
+use allmend_env::{failpoint, pause_for, reached, sleep, spawn};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Mode, Pin};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -149,7 +149,7 @@ impl Fs {
     /// Waits, before this node leaves, for the successors whose locks it holds.
     pub(crate) async fn outlast_trusts(&self) {
         self.advisory.trusts.accepting.set(Accepting::Nobodys);
-        _ = timeout(PUTTING_OFF_MAX, self.advisory.trusts.outlast()).await;
+        pause_for(PUTTING_OFF_MAX, self.advisory.trusts.outlast()).await;
     }
 
     async fn take_in_trust(&self, from: NodeId, estate: Estate) -> bool {
@@ -192,7 +192,7 @@ impl Fs {
 
     async fn find_programs(&self, trust: &Trust) {
         let ask = async |file: &FileId| {
-            if !file.is_directory() && self.ask(trust.from, RUNS, file).await == Some(true) {
+            if !file.is_directory() && self.ask(trust.from, RUNS, file).await == Ok(true) {
                 trust.running.borrow_mut().insert(*file);
             }
         };
@@ -217,8 +217,8 @@ impl Fs {
             let news = (file, size);
             tokio::select! {
                 biased;
-                _ = timeout(EXTENDER_WAIT_MAX, ended) => {}
-                Some(true) = self.ask::<bool>(from, EXTENDED, &news) => {}
+                () = pause_for(EXTENDER_WAIT_MAX, ended) => {}
+                Ok(true) = self.ask::<bool>(from, EXTENDED, &news) => {}
             }
         }
         !with_file().is_empty()

@@ -5,7 +5,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, spawn, timeout};
+use allmend_env::{Instant, now, pause_for, spawn, timeout};
 use allmend_format::{FileId, NodeId, Protocols};
 use tokio::sync::oneshot;
 
@@ -72,7 +72,7 @@ impl Fs {
     ) -> Option<Claim> {
         let first =
             self.ask_since::<Option<(Duration, Claim)>>(Protocols::ELDERS, node, ELDER, &(file, claim)).await;
-        Some(first?.filter(|(waited, _)| *waited > since.elapsed())?.1)
+        Some(first.ok()?.filter(|(waited, _)| *waited > since.elapsed())?.1)
     }
 
     /// Waits to be called in this node's line.
@@ -110,9 +110,9 @@ impl Fs {
         let ((place, left), question) = (oneshot::channel(), (file, claim, since.elapsed(), ticket));
         spawn(async move {
             _ = left.await;
-            fs.ask::<()>(node, LEAVE_LINE, &ticket).await;
+            _ = fs.ask::<()>(node, LEAVE_LINE, &ticket).await;
         });
-        self.ask::<()>(node, JOIN_LINE, &question).await;
+        _ = self.ask::<()>(node, JOIN_LINE, &question).await;
         place
     }
 
@@ -129,7 +129,7 @@ impl Fs {
             };
             spawn(async move {
                 if let Some(_place) = place {
-                    _ = timeout(CALL_MAX, left).await;
+                    pause_for(CALL_MAX, left).await;
                 }
                 fs.advisory.guests.borrow_mut().remove(&(node, ticket));
             });

@@ -11,7 +11,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_cluster::{Member, Standing};
-use allmend_env::{Task, failpoint, reached, spawn, timeout};
+use allmend_env::{Task, failpoint, pause_for, reached, spawn};
 use allmend_format::FileId;
 use allmend_locks::{Mode, Pin};
 use rustc_hash::FxHashMap;
@@ -94,7 +94,7 @@ impl Fs {
             let registering = self.register(dir, wanted.clone());
             // A void node gets no lock before it has given up this one.
             if !self.locks.is_void(Lock::File(dir).key()) {
-                _ = Box::pin(timeout(REGISTERING_MAX, registering)).await;
+                Box::pin(pause_for(REGISTERING_MAX, registering)).await;
             }
             wanted.upgrade().inspect(|presence| presence.is_vouched_for.set(false));
         }

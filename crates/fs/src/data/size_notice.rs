@@ -15,7 +15,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{failpoint, reached, spawn, timeout};
+use allmend_env::{failpoint, pause_for, reached, spawn};
 use allmend_format::{FileId, NodeId};
 use futures::FutureExt;
 use futures::future::{join, join_all};
@@ -178,7 +178,7 @@ impl Fs {
         });
         // The lock cannot go before mapped pages are written, which the kernel does only once the truncate has returned.
         if !self.kernel_cache().is_some_and(|kernel| kernel.is_mapped(file)) {
-            _ = self.await_telling(file, timeout(SHRINKING_PATIENCE, tell).map(|_| Ok(()))).await;
+            _ = self.await_telling(file, pause_for(SHRINKING_PATIENCE, tell).map(Ok)).await;
         }
     }
 

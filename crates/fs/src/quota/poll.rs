@@ -263,7 +263,7 @@ impl Quotas {
         // The question goes out even to a silent node, so that it knows this one's use if it comes back.
         tokio::select! {
             biased;
-            answer = self.volume.ask_since(version, node, channel, question) => answer,
+            answer = self.volume.ask_since(version, node, channel, question) => answer.ok(),
             _ = views.wait_for(|view| is_silent(view, node)) => {
                 env::reached("a poll did without a silent node");
                 None

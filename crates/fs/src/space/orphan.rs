@@ -194,7 +194,7 @@ impl Allocator {
                     drop(turn);
                     env::sleep_until(self.orphans.pause_until.get().max(env::now() + ROUND)).await;
                 }
-                Some(wait) => _ = env::timeout(wait, self.orphans.listed.notified()).await,
+                Some(wait) => env::pause_for(wait, self.orphans.listed.notified()).await,
             }
         }
     }

@@ -46,6 +46,7 @@ pub(crate) struct Pool {
     /// Until when it is not refilled ahead of need, because space is short.
     pub(super) frugal_until: Cell<Instant>,
     /// Until when the groups are not searched at all, because what they have is being rationed.
+    /// Zero unless the last round has found too little.
     pub(super) scarce_until: Cell<Instant>,
     /// Held while runs, or blocks for the waiters, are on their way from the groups.
     pub(super) gathering: Mutex<()>,

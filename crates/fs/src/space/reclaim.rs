@@ -141,7 +141,7 @@ impl Allocator {
     /// Asks `node` for its report. `None` if it died or left; it is out of the view by then, so that its
     /// ledger can be adopted.
     async fn call_in_from(&self, node: NodeId, terms: Reclaim) -> Option<Report> {
-        if let Some(report) = self.ask(node, RECLAIM, &terms).await {
+        if let Ok(report) = self.ask(node, RECLAIM, &terms).await {
             return Some(report);
         }
         let mut views = self.cluster.views();
@@ -183,7 +183,10 @@ impl Allocator {
         if let Some(files) = self.files.upgrade() {
             files.empty_buffers().await;
         }
-        self.sacrifice(super::spared::Sacrifice::All);
+        // A first round may have come only because the groups were busy, and refuses nobody.
+        if pool.scarce_until.get() != env::Instant::ZERO {
+            self.sacrifice(super::spared::Sacrifice::All);
+        }
         let open_orphans = self.sweep_all(Busy::Skip).await.len() as u64;
         // Taken before the quarantine ends, so that what a task has freed is counted if the task is not.
         let lock_wait_rounds = self.lock_waits.oldest_wait_rounds();
@@ -216,7 +219,7 @@ impl Allocator {
     async fn take_ration(&self, ration: &Ration) {
         env::failpoint("fs.ration.begin").await;
         let (pool, waiters) = (&self.pool, &self.pool.waiters);
-        pool.scarce_until.set(env::now() + if ration.is_scarce { FRUGAL } else { Duration::ZERO });
+        pool.scarce_until.set(if ration.is_scarce { env::now() + FRUGAL } else { env::Instant::ZERO });
         let may_hold_up_a_lock = self.lock_waits.has_stuck_recall();
         waiters.enter_view(self.cluster.view().number);
         for (ticket, share) in &ration.shares {

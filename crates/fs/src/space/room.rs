@@ -138,7 +138,7 @@ impl Allocator {
     /// Lets time pass before the next sweep, and more of it while a member is silent. Fails if one cannot be recovered.
     async fn pause_for_orphans(&self) -> Result<()> {
         env::sleep(PAUSE).await;
-        _ = env::timeout(STALLED_PAUSE, self.cluster.views().wait_for(|view| !is_stalled(view))).await;
+        env::pause_for(STALLED_PAUSE, self.cluster.views().wait_for(|view| !is_stalled(view))).await;
         if self.has_unrecoverable_member() { Err(Error::Blocked) } else { Ok(()) }
     }
 

@@ -30,7 +30,7 @@ impl Allocator {
         loop {
             match is_enlarged {
                 // What was fetched for a stream goes back when that has ended.
-                true => _ = env::timeout(CALM, self.pool.stirred.notified()).await,
+                true => env::pause_for(CALM, self.pool.stirred.notified()).await,
                 false => self.pool.stirred.notified().await,
             }
             is_enlarged = self.pool.target_in_runs() > self.pool.target_blocks;

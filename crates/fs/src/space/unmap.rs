@@ -130,7 +130,7 @@ impl Allocator {
         loop {
             match config.bytes_per_second {
                 0 => self.room_wanted().await,
-                _ => _ = env::timeout(config.period, self.room_wanted()).await,
+                _ => env::pause_for(config.period, self.room_wanted()).await,
             }
             let config = if self.is_room_wanted() {
                 env::sleep(WHEN_FULL.period).await;

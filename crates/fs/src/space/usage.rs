@@ -112,7 +112,7 @@ impl Allocator {
         let treasurer = self.first_member().filter(|it| *it != self.cluster.me()).ok_or(Asks::Members)?;
         let ask = self.ask_since::<Option<_>>(Protocols::TREASURERS, treasurer, SUM, &());
         // If all turned to each other whenever the treasurer is slow, they would make it slower.
-        env::timeout(2 * FRESH, ask).await.map_err(|_| Asks::Nobody)?.flatten().ok_or(Asks::Members)
+        env::timeout(2 * FRESH, ask).await.map_err(|_| Asks::Nobody)?.ok().flatten().ok_or(Asks::Members)
     }
 
     /// The sum for all slots but one, and its age.
@@ -148,7 +148,7 @@ impl Allocator {
         let is_settled = |node: &NodeId| promises.settled.borrow().contains(node);
         let changing = view.members.iter().filter(|it| asks == Asks::Members && !is_settled(&it.node));
         let ask = async |node: NodeId| {
-            let told: Option<Totals> = env::timeout(FRESH, self.ask(node, TOTALS, &())).await.ok()??;
+            let told: Option<Totals> = env::timeout(FRESH, self.ask(node, TOTALS, &())).await.ok()?.ok()?;
             totals.borrow_mut().extend(told.filter(|_| !is_settled(&node)).map(|told| (node.slot, told)));
             Some(())
         };

@@ -108,7 +108,8 @@ impl Fs {
             None if self.cluster.view().standing(node) != Some(Standing::Active) => return None,
             None => {
                 let (asked, ask) = (env::now(), self.ask_since(Protocols::CLOCKS, node, CLOCK, &()));
-                let answer = Answer { node, time: env::timeout(PATIENCE, ask).await.ok().flatten(), asked };
+                let answer =
+                    Answer { node, time: env::timeout(PATIENCE, ask).await.ok().and_then(Result::ok), asked };
                 clocks.others.borrow_mut().insert(node.slot, answer);
                 answer
             }

@@ -72,7 +72,7 @@ impl Fs {
     async fn settle_slots(&self, turn: Guard) -> Result<bool> {
         let (me, mut unsettled) = (self.cluster.me(), BTreeSet::from_iter(self.superblock.all_slots()));
         let (mut asked, mut answers) = (BTreeSet::new(), FuturesUnordered::new());
-        let has_filed = async |node: NodeId| (node, self.ask(node, FILE_NOTES, &()).await == Some(true));
+        let has_filed = async |node: NodeId| (node, self.ask(node, FILE_NOTES, &()).await == Ok(true));
         while !unsettled.is_empty() {
             if self.has_unrecoverable_member() {
                 return Err(Error::Blocked);
@@ -104,7 +104,7 @@ impl Fs {
                     }
                 }
             };
-            _ = env::timeout(PATIENCE, hear).await;
+            env::pause_for(PATIENCE, hear).await;
             refused.iter().for_each(|node| _ = asked.remove(node));
         }
         Ok(true)

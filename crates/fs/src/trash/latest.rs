@@ -63,7 +63,7 @@ impl Fs {
                 let is_for_all = !is_first;
                 let ask = self.ask_since::<Option<_>>(Protocols::CLOCKS, node, LATEST_TIME, &is_for_all);
                 Some(Answer {
-                    time: env::timeout(patience, ask).await.ok()???,
+                    time: env::timeout(patience, ask).await.ok()?.ok()??,
                     heard: env::now(),
                     view: view.number,
                 })

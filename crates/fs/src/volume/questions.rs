@@ -21,21 +21,32 @@ const LOOK_EVERY: Duration = Duration::from_millis(20);
 /// A node whose file system has ended gives empty answers for the moment until it has left the view.
 const GOING_MAX: Duration = Duration::from_secs(30);
 
+/// Why a question will never be answered. One that merely has not been yet ends in [`allmend_env::Elapsed`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum NoAnswer {
+    /// The node has left the view.
+    Gone,
+    /// The node is of a release that does not know the question.
+    TooOld,
+    /// What it has said makes no sense. This shows nothing of what it has or does.
+    Unreadable,
+}
+
 impl Volume {
     /// Every node in the view, whatever its standing.
     pub(crate) fn members(&self) -> Vec<NodeId> {
         self.cluster.view().members.iter().map(|member| member.node).collect()
     }
 
-    /// Asks `node`. `None` if it has gone, or if what it said makes no sense.
+    /// Asks `node`, and waits for as long as that is in the view.
     pub(crate) async fn ask<A: DeserializeOwned>(
         &self,
         node: NodeId,
         channel: Channel,
         question: &impl Serialize,
-    ) -> Option<A> {
-        let answer = self.cluster.call(node, channel, encode(question)).await.ok()?;
-        postcard::from_bytes(&answer).ok()
+    ) -> Result<A, NoAnswer> {
+        let answer = self.cluster.call(node, channel, encode(question)).await.map_err(|_| NoAnswer::Gone)?;
+        postcard::from_bytes(&answer).map_err(|_| NoAnswer::Unreadable)
     }
 
     /// The same where silence would pass for a "no". `None` only if `node` has gone, and an error for what makes no sense.
@@ -45,26 +56,30 @@ impl Volume {
         channel: Channel,
         question: &impl Serialize,
     ) -> Result<Option<A>> {
-        let Ok(answer) = self.cluster.call(node, channel, encode(question)).await else { return Ok(None) };
-        if let Ok(answer) = postcard::from_bytes(&answer) {
-            return Ok(Some(answer));
+        self.make_sure(node, self.ask(node, channel, question).await).await
+    }
+
+    /// Fails if the `answer` of `node` is unreadable, unless that then proves to have been going.
+    pub(crate) async fn make_sure<A>(&self, node: NodeId, answer: Result<A, NoAnswer>) -> Result<Option<A>> {
+        if !matches!(answer, Err(NoAnswer::Unreadable)) {
+            return Ok(answer.ok());
         }
         let mut views = self.cluster.views();
         let has_gone = timeout(GOING_MAX, views.wait_for(|view| view.standing(node).is_none())).await;
         if matches!(has_gone, Ok(Ok(_))) { Ok(None) } else { Err(Error::Unanswered) }
     }
 
-    /// [`Volume::ask`], for a question that came with this `version` of the protocol. `None` too if `node` is older.
+    /// [`Volume::ask`], for a question that came with this `version` of the protocol.
     pub(crate) async fn ask_since<A: DeserializeOwned>(
         &self,
         version: u16,
         node: NodeId,
         channel: Channel,
         question: &impl Serialize,
-    ) -> Option<A> {
+    ) -> Result<A, NoAnswer> {
         tokio::select! {
             biased;
-            () = self.proves_older(node, version) => None,
+            () = self.proves_older(node, version) => Err(NoAnswer::TooOld),
             answer = self.ask(node, channel, question) => answer,
         }
     }

@@ -362,6 +362,21 @@ fn no_lock_is_granted_while_its_holder_gives_answers_that_make_no_sense() {
 }
 
 #[test]
+fn nor_is_a_file_handle_called_stale_while_its_creator_gives_such_answers() {
+    const JOURNALED_INODE: allmend_cluster::Channel = allmend_cluster::Channel(205);
+    on_volume(256 * MIB, async |rig| {
+        let (one, other) = (rig.mount().await, rig.mount().await);
+        let make = async |fs: &Fs| {
+            fs.cluster().serve(JOURNALED_INODE, |_, _| Box::pin(async { bytes::Bytes::new() }));
+            put(fs, fs.root(), "new", b"bytes").await.unwrap()
+        };
+        let id = allmend_fs::FileHandles::node_id(one.run(make).await, 0);
+        let found = other.run(async move |fs| fs.find_by_node_id(id, None).await).await;
+        assert!(matches!(found, Err(Error::Unanswered)), "{found:?}");
+    });
+}
+
+#[test]
 fn waiters_on_four_nodes_keep_their_places_however_briefly_each_holds_the_lock() {
     const WAITERS: u64 = 48;
     for seed in 0..8 {

@@ -195,6 +195,22 @@ fn a_writer_gets_their_space_if_there_is_no_other() {
 }
 
 #[test]
+fn they_stay_if_space_is_called_in_and_none_is_lacking() {
+    const RECLAIM: allmend_cluster::Channel = allmend_cluster::Channel(16);
+    on_volume(256 * MIB, async |rig| {
+        let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;
+        let (sparer, leader) = (other.run(async |fs| fs.cluster().me()).await, rig.mount().await);
+        let keep_all = postcard::to_stdvec(&u64::MAX).unwrap();
+        leader.run(async move |fs| fs.cluster().call(sparer, RECLAIM, keep_all.into()).await.unwrap()).await;
+        sleep(5 * SECOND).await;
+        let heir = rig.mount_with(rejoining(true)).await;
+        for file in files {
+            assert!(heir.run(async move |fs| fs.open(file).await.is_ok()).await, "it has been freed");
+        }
+    });
+}
+
+#[test]
 fn a_flood_of_deletions_does_not_cost_the_files_that_were_open() {
     on_volume(512 * MIB, async |rig| {
         let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;

@@ -9,7 +9,7 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use allmend_env::{now, timeout, yield_now};
+use allmend_env::{now, pause_for, yield_now};
 use tokio::sync::Notify;
 
 /// How long requests may be served before the rest of the node gets a turn.
@@ -41,7 +41,7 @@ impl Backlog {
                 yield_now().await;
             } else {
                 self.wanted.update(|wanted| wanted.max(round));
-                _ = Box::pin(timeout(LOOK_AGAIN, self.end.notified())).await;
+                Box::pin(pause_for(LOOK_AGAIN, self.end.notified())).await;
             }
         }
     }

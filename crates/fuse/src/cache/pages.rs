@@ -19,9 +19,8 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, sleep_until, timeout};
+use allmend_env::{Instant, failpoint, now, pause_for, sleep_until, timeout};
 use allmend_fs::{Mode, Recall};
-use futures::FutureExt;
 use futures::future::join_all;
 use rustix::io::Errno;
 use tokio::sync::{Notify, RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -277,7 +276,7 @@ impl File {
     /// Lets a recall end before an append of several pieces begins, or one such append after another could starve it.
     /// Only fairness depends on this, so it does not wait for ever on a recall that may be waiting for the caller.
     pub async fn admit_pieces(&self) {
-        _ = timeout(PIECES_MAX, self.pages().until(|| self.pages().phase.get() == Phase::Open)).await;
+        pause_for(PIECES_MAX, self.pages().until(|| self.pages().phase.get() == Phase::Open)).await;
     }
 
     /// Waits until a call may begin that could make another truncator.
@@ -492,7 +491,7 @@ impl Cache {
             } else if is_exclusive && awaits_punch(waited_for_punches) {
                 file.pages().enter(Phase::Draining);
                 let punched = file.pages().until(|| file.punch() == Punch::None);
-                recall.serving(timeout(PATIENCE, punched).map(drop)).await;
+                recall.serving(pause_for(PATIENCE, punched)).await;
                 waited_for_punches += PATIENCE;
             } else if is_exclusive && file.pages.get().is_some_and(|pages| pages.pieces.are_awaited()) {
                 // The next piece may have its buffer in a mapping of this very file.

@@ -16,7 +16,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{sleep, timeout};
+use allmend_env::{pause_for, sleep, timeout};
 use bytes::Bytes;
 use tokio::sync::Notify;
 
@@ -193,7 +193,7 @@ impl Pieces {
 
     /// Forgets an append whose thread has gone, after a time in which a wrong look would have shown.
     pub async fn forget_soon(&self, append: &Rc<Append>) {
-        _ = timeout(PIECES_MAX, self.until_finished(append)).await;
+        pause_for(PIECES_MAX, self.until_finished(append)).await;
         self.finish(append);
     }
 

@@ -16,7 +16,7 @@ use std::cell::{Cell, RefCell, RefMut};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, reached, sleep, spawn, timeout};
+use allmend_env::{Instant, failpoint, now, pause_for, reached, sleep, spawn, timeout};
 use allmend_fs::{Attr, Permissions};
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
@@ -336,7 +336,7 @@ impl Cache {
         state.rights.present_lull();
         while state.rights.is_lull() {
             // The lull passes with a receipt, which comes in late unless it is asked for.
-            _ = timeout(LOOK_AFTER, inode.file.receipts.wait(&*self.kernel)).await;
+            pause_for(LOOK_AFTER, inode.file.receipts.wait(&*self.kernel)).await;
             sleep(LOOK_AFTER).await;
         }
         self.hear_backlog().await;

@@ -24,7 +24,12 @@ impl Cache {
                 let sent =
                     self.kernel.send_dirty_pages_of(inode.id, tail, !inode.size.holds_up_write_backs());
                 // A drop may have the page locked, and be waiting for this very call. It has cleared the tail by then.
-                _ = timeout(WAIT_MAX, sent).await;
+                if timeout(WAIT_MAX, sent).await != Ok(true) {
+                    tracing::warn!(
+                        "inode {} grows, though a store past its end may not have been cleared",
+                        file.id
+                    );
+                }
             }
         }
     }

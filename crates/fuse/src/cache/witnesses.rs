@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Instant, now, sleep, spawn, timeout, yield_now};
+use allmend_env::{Instant, now, pause_for, sleep, spawn, timeout, yield_now};
 use futures::FutureExt;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Mutex;
@@ -386,7 +386,7 @@ impl Cache {
             self.find_out_which_have_left(file, some).await;
         }
         if is_thorough {
-            _ = timeout(DIRTYING_MAX, self.await_write_backs(file, &in_doubt, began)).await;
+            pause_for(DIRTYING_MAX, self.await_write_backs(file, &in_doubt, began)).await;
         }
         let left = FxHashSet::from_iter(suspects.iter().filter(|it| it.has_left.get()).map(|it| it.number));
         if left.is_empty() {

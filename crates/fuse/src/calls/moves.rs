@@ -16,7 +16,7 @@ use std::pin::pin;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-use allmend_env::{Instant, now, reached, spawn, timeout};
+use allmend_env::{Instant, now, pause_for, reached, spawn, timeout};
 use allmend_format::FileId;
 use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Place};
@@ -268,7 +268,7 @@ impl Adapter {
         // They were hidden at an earlier question, and no wait will bring them further.
         let are_stuck = !strays.is_empty() && strays.iter().all(|it| self.following.gaps.is_stuck(it.id));
         let hide = |inode| spawn(self.clone().hide_until_followed(inode));
-        _ = timeout(CROSSED, join_all(strays.into_iter().map(hide))).await;
+        pause_for(CROSSED, join_all(strays.into_iter().map(hide))).await;
         is_crossed() || are_stuck
     }
 
@@ -320,7 +320,7 @@ impl Adapter {
             if is_ours {
                 self.following.goal_of(thread).inspect(|dir| self.following.note_drop(&inode, *dir));
             } else {
-                _ = timeout(BRIEFLY, following).await;
+                pause_for(BRIEFLY, following).await;
             }
         }
     }
@@ -356,7 +356,7 @@ impl Adapter {
         // If the dentry is here already, an alias would displace it.
         let following = self.follow(stray, Cause::Moved(None));
         if self.following.was_given_as(stray, name) || stray.name().as_ref() == Some(name) {
-            _ = timeout(BRIEFLY, following).await;
+            pause_for(BRIEFLY, following).await;
         }
         false
     }

@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, sleep, spawn, timeout};
+use allmend_env::{Instant, pause_for, sleep, spawn, timeout};
 use allmend_format::quota::QuotaId;
 use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
@@ -190,7 +190,7 @@ impl Adapter {
         let this = self.this.upgrade().expect("it is in use");
         // The flusher sends other files' pages too, and they are counted as they come. To wait for them would keep files open.
         let file = file.clone();
-        _ = timeout(COUNTING_MAX, spawn(async move { this.collect_stores_of(&file, thread).await })).await;
+        pause_for(COUNTING_MAX, spawn(async move { this.collect_stores_of(&file, thread).await })).await;
         for file in self.fs.holes_to_take_back(quota).into_iter().filter_map(|file| self.cache.file(file)) {
             // Fills are held off meanwhile, since each that arrives makes the drop begin again.
             let this = self.this.upgrade().expect("it is in use");

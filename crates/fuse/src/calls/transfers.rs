@@ -88,6 +88,7 @@ impl Adapter {
         expect_wanted()?;
         let (fill, arrived) = (self.cache.begin_fill(inode, bytes.clone(), request.header.unique), now());
         file.pages().readers.add(request.header.thread);
+        failpoint("fuse.fill.begin").await;
         if file.is_mapped() {
             self.cache.kernel.expect_dirty_pages().await;
         }

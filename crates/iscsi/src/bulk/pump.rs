@@ -239,7 +239,7 @@ impl AsyncWrite for &Shared {
 #[cfg(test)]
 mod tests {
     use allmend_env::net::{Listener, Stream, connect};
-    use allmend_env::{block_on, sleep, timeout};
+    use allmend_env::{block_on, pause_for, sleep};
 
     use super::*;
     use crate::wire::framing::Inbox;
@@ -297,11 +297,11 @@ mod tests {
                         outlet.advance(&mut writer, NEVER).await.unwrap();
                     }
                     if number % 7 == 0 {
-                        _ = timeout(Duration::from_micros(100), outlet.advance(&mut writer, NEVER)).await;
+                        pause_for(Duration::from_micros(100), outlet.advance(&mut writer, NEVER)).await;
                     }
                 }
                 while !outlet.outbox.is_empty() || outlet.pump.as_ref().unwrap().unsent_bytes() > 0 {
-                    _ = timeout(Duration::from_millis(1), outlet.advance(&mut writer, NEVER)).await;
+                    pause_for(Duration::from_millis(1), outlet.advance(&mut writer, NEVER)).await;
                 }
             };
             assert_eq!(tokio::join!(send, count_pdus(&mut peer)).1, 3000);

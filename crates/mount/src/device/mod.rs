@@ -275,8 +275,16 @@ impl Kernel for Device {
     }
 
     fn goes_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || writers::goes_by_position(transfer));
-        allmend_env::timeout(LOOK_MAX, look).map(|it| matches!(it, Ok(Ok(true)))).boxed_local()
+        let Transfer { thread, is_after_ring, .. } = transfer;
+        let look = async move {
+            allmend_env::failpoint("mount.position.before_look").await;
+            spawn_blocking(move || writers::goes_by_position(transfer)).await.ok()
+        };
+        // In doubt it does, if a ring is known to be involved.
+        let guess = move || is_after_ring || procfs::is_ring_worker(thread);
+        allmend_env::timeout(LOOK_MAX, look)
+            .map(move |it| it.ok().flatten().unwrap_or_else(guess))
+            .boxed_local()
     }
 
     fn is_in_queued_try(&self, thread: u32) -> LocalBoxFuture<'static, bool> {

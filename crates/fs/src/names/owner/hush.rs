@@ -7,7 +7,7 @@
 use std::cell::RefCell;
 use std::time::Duration;
 
-use allmend_env::{Instant, now, reached, sleep_until, timeout};
+use allmend_env::{Instant, now, pause_for, reached, sleep_until};
 use allmend_format::FileId;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
@@ -74,9 +74,7 @@ impl Hushes {
         while let Some(hush) = running() {
             match hush.awaited {
                 0 => sleep_until(hush.end()).await,
-                _ => {
-                    _ = timeout(hush.end().saturating_duration_since(now()), self.confirmed.notified()).await
-                }
+                _ => pause_for(hush.end().saturating_duration_since(now()), self.confirmed.notified()).await,
             }
         }
     }

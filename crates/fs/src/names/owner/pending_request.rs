@@ -104,7 +104,7 @@ impl Fs {
         channel: Channel,
         question: &impl Serialize,
     ) -> Option<A> {
-        let (answer, reading): (A, Reading) = self.ask(owner, channel, question).await?;
+        let (answer, reading): (A, Reading) = self.ask(owner, channel, question).await.ok()?;
         self.directories.pending_requests.readings.note(owner, reading);
         Some(answer)
     }
@@ -220,7 +220,7 @@ impl Fs {
         self.counters.confirmations.update(|count| count + 1);
         matches!(
             Box::pin(timeout(PATIENCE, self.ask(asker, peers::CONFIRM, &pending_request))).await,
-            Ok(Some(true))
+            Ok(Ok(true))
         )
     }
 

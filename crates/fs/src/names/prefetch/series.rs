@@ -92,7 +92,7 @@ impl Fs {
         let creator = file.creator().filter(|it| *it != self.cluster.me()).filter(is_answering)?;
         let question = (dir, file);
         let ask = self.ask_since::<Vec<FileId>>(SINCE, creator, peers::SERIES, &question);
-        let mut series = env::timeout(PATIENCE, ask).await.ok()??;
+        let mut series = env::timeout(PATIENCE, ask).await.ok()?.ok()?;
         series.retain(|it| !it.is_directory() && self.is_plausible(*it));
         // A program that has looked before it removes has shown where its share ends. The rest may be another's.
         let was_seen =

@@ -187,10 +187,10 @@ fn an_old_announcement_waits_for_a_seek_that_has_been_answered() {
     play(async |kernel, cache, inode| {
         cache.sought_by(inode, 7);
         let mut raise = std::pin::pin!(cache.raise_unless_current(&inode.file, 8192));
-        _ = timeout(PATIENCE, &mut raise).await;
+        allmend_env::pause_for(PATIENCE, &mut raise).await;
         assert_eq!(kernel.notifications.get(), 0);
         cache.receipts.heard_from(7);
-        _ = timeout(WAIT_MAX, &mut raise).await;
+        allmend_env::pause_for(WAIT_MAX, &mut raise).await;
         assert_eq!(kernel.notifications.get(), 1);
     });
 }
@@ -200,13 +200,13 @@ fn an_old_announcement_also_waits_for_a_seek_that_is_answered_while_it_waits() {
     play(async |kernel, cache, inode| {
         cache.sought_by(inode, 7);
         let mut raise = std::pin::pin!(cache.raise_unless_current(&inode.file, 8192));
-        _ = timeout(PATIENCE, &mut raise).await;
+        allmend_env::pause_for(PATIENCE, &mut raise).await;
         cache.sought_by(inode, 8);
         cache.receipts.heard_from(7);
-        _ = timeout(PATIENCE, &mut raise).await;
+        allmend_env::pause_for(PATIENCE, &mut raise).await;
         assert_eq!(kernel.notifications.get(), 0);
         cache.receipts.heard_from(8);
-        _ = timeout(WAIT_MAX, &mut raise).await;
+        allmend_env::pause_for(WAIT_MAX, &mut raise).await;
         assert_eq!(kernel.notifications.get(), 1);
     });
 }
@@ -296,10 +296,10 @@ fn no_news_overtakes_a_reply_whose_thread_waits_for_a_processor() {
         cache.set_by(inode, 0, 7);
         sleep(5 * WAIT_MAX).await;
         let mut raise = std::pin::pin!(cache.raise_unless_current(&inode.file, 8192));
-        _ = timeout(60 * WAIT_MAX, &mut raise).await;
+        allmend_env::pause_for(60 * WAIT_MAX, &mut raise).await;
         assert_eq!(kernel.notifications.get(), 0);
         kernel.has_let_all_run.set(true);
-        _ = timeout(2 * WAIT_MAX, &mut raise).await;
+        allmend_env::pause_for(2 * WAIT_MAX, &mut raise).await;
         assert_eq!(kernel.notifications.get(), 1);
     });
 }

@@ -10,7 +10,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Crowd, Instant, failpoint, now, sleep, spawn, timeout};
+use allmend_env::{Crowd, Instant, failpoint, now, pause_for, sleep, spawn, timeout};
 use allmend_fs::{Bequest, TRUST_TIME};
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -114,7 +114,7 @@ impl Adapter {
         loop {
             while succession.working.get() > 0 {
                 self.lock_waits.end_all();
-                _ = timeout(POLL, succession.until(|| succession.working.get() == 0)).await;
+                pause_for(POLL, succession.until(|| succession.working.get() == 0)).await;
             }
             self.cache.end_absences().await;
             let (mut files, crowd) = (self.cache.inodes.borrow().all(), Crowd::default());

@@ -13,7 +13,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, sleep, sleep_until, spawn, timeout};
+use allmend_env::{Instant, failpoint, pause_for, sleep, sleep_until, spawn};
 use allmend_fs::{EXECUTE, Error};
 use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -113,7 +113,7 @@ impl Adapter {
         let need_work =
             inodes.filter(|inode| std::future::ready(inode.opens.get() > 0 || !inode.filled.is_empty()));
         need_work.for_each_concurrent(AT_ONCE, |inode| self.renew(inode)).await;
-        _ = timeout(FOLLOWING_MAX, self.follow_working_directories(succession)).await;
+        pause_for(FOLLOWING_MAX, self.follow_working_directories(succession)).await;
         let half_made = succession.half_made.borrow().len();
         if half_made > 0 {
             tracing::warn!("{half_made} calls fail, since the last node had begun their changes");
