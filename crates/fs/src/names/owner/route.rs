@@ -209,7 +209,7 @@ impl Fs {
         };
         if let Some(owner) = self.directories.routes.with(dir, is_due).flatten() {
             let fs = self.strong();
-            env::spawn(async move { drop(env::timeout(LULL, fs.ask_owner(owner, dir, &Describe)).await) });
+            env::spawn(async move { env::pause_for(LULL, fs.ask_owner(owner, dir, &Describe)).await });
         }
     }
 
