@@ -20,6 +20,8 @@ It also found that a removed file counted for seconds, beside a job that kept st
 
 The test that loads first once ran out of its minute, at a load average of over 200, and not again in 80 runs. By reading, each new fault restarted the drop of the holes, which could then take that very page. Fills are now held off during it. That this was the cause is not shown.
 
-**What is left.** Descriptors share their pages. So a program that sets out to can load a hole through a read-only one, and store to it through another. To prevent that, readers would need an inode of their own.
+Descriptors share their pages, so a program could still load holes through a read-only one, and store to them through another. It seemed that readers would need an inode of their own.
+But their holes can be counted like a writer's, and the stores then show the abuse. Readers are refused only once the files that they share have passed the limit by 2 MiB, twice what a writer's own faults allow.
+Near a limit, a reader of a file that is mapped for writing now gets its holes page by page too.
 
-**Tests.** `a_removed_mapping_makes_room_beside_a_job_that_keeps_storing`, `a_reader_gets_the_holes_of_a_file_whose_writer_has_overdrawn_the_tree`, `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`, and `a_mapping_that_loads_all_its_holes_first_is_stopped_too`
+**Tests.** `holes_that_are_loaded_through_another_descriptor_are_limited_too`, `a_removed_mapping_makes_room_beside_a_job_that_keeps_storing`, `a_reader_gets_the_holes_of_a_file_whose_writer_has_overdrawn_the_tree`, `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`, and `a_mapping_that_loads_all_its_holes_first_is_stopped_too`

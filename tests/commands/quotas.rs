@@ -278,14 +278,12 @@ fn a_reader_gets_the_holes_of_a_file_whose_writer_has_overdrawn_the_tree() {
 
 #[test]
 fn holes_that_are_loaded_through_another_descriptor_are_limited_too() {
-    allmend_env::known_race("a-mapping-passed-its-quota", "it has passed the limit", || {
-        beside_an_overdrawn_mapping(
-            "if not os.fork():
+    beside_an_overdrawn_mapping(
+        "if not os.fork():
     for at in range(48 << 20, 52 << 20, 4096): grid[at] = view[at] + 1
     os._exit(0)
 assert os.wait()[1], 'it has passed' + ' the limit'",
-        )
-    });
+    );
 }
 
 #[test]

@@ -13,7 +13,12 @@ use crate::{Fs, Result};
 
 impl Fs {
     /// Must come before a cache that may change them gets these `bytes`.
-    pub(super) async fn hand_out_holes(&self, locked: &Exclusive, bytes: Range<u64>) -> Result<()> {
+    pub(super) async fn hand_out_holes(
+        &self,
+        locked: &Exclusive,
+        bytes: Range<u64>,
+        is_for_writer: bool,
+    ) -> Result<()> {
         let (quotas, bytes) =
             (self.quotas.limiting(locked.fields().quota.get()), bytes.start..bytes.end.min(locked.size()));
         let is_inline = locked.fields().has(Flag::Inline) && bytes.end <= locked.fields().size.get();
@@ -21,7 +26,7 @@ impl Fs {
             return Ok(());
         }
         let (holes, _) = self.cost_of(locked, &Tree::of(self, locked), blocks_of(bytes)).await?;
-        self.quotas.hand_out_holes(&quotas, locked.id, holes)
+        self.quotas.hand_out_holes(&quotas, locked.id, holes, is_for_writer)
     }
 
     /// The files of which a cache has more holes than `quota` has room for. It is to drop their pages.
@@ -31,7 +36,7 @@ impl Fs {
 
     /// For a caller to whom [`Fs::read_for_cache`] has said `NoAllowance` in `quota`, and who has written back its dirty pages
     /// since. It may then try again.
-    pub async fn settle_stores(&self, quota: QuotaId) -> Result<()> {
-        self.quotas.settle(quota).await
+    pub async fn settle_stores(&self, quota: QuotaId, is_for_writer: bool) -> Result<()> {
+        self.quotas.settle(quota, is_for_writer).await
     }
 }

@@ -41,8 +41,8 @@ impl Fs {
     }
 
     /// [`Fs::read`], with the file's size. A cache that may change the bytes in place takes the lock exclusively. Such a
-    /// change is a write, so every node that has the file open first hears of its size. A quota may withhold a hole, but only
-    /// if it `is_for_writer`.
+    /// change is a write, so every node that has the file open first hears of its size. A quota may withhold a hole, and does so
+    /// sooner if it `is_for_writer`.
     ///
     /// `prepare` is given the size, which no other node can change before the read. It must end without the lock.
     pub async fn read_for_cache(
@@ -70,10 +70,8 @@ impl Fs {
             let locked = self.exclusive_contents(handle.file()).await?;
             let growth = Growth::prepare(self, &locked, locked.size()).await?;
             if growth.is_empty() || locked.size() <= announced {
-                if is_for_writer {
-                    Box::pin(self.hand_out_holes(&locked, offset..offset.saturating_add(length as u64)))
-                        .await?;
-                }
+                let bytes = offset..offset.saturating_add(length as u64);
+                Box::pin(self.hand_out_holes(&locked, bytes, is_for_writer)).await?;
                 // This node is now the file's mapper.
                 locked.guard().set_sticky(true);
                 return read(&locked).await;

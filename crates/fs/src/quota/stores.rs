@@ -5,8 +5,11 @@
 //! pages, which are then counted. If those have passed the limit, no more holes are handed out until there is room.
 //! Holes that it has been given stay writable, so they are taken back when they exceed the room that is left.
 //! **Loads alone use nothing, and cause no refusal.**
+//!
+//! Descriptors share their pages, so a hole that a reader has loaded can be stored to. Such holes are counted alike, and are
+//! refused only once their files have taken more than a writer alone could.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use allmend_format::FileId;
@@ -19,6 +22,9 @@ use crate::{Error, Result};
 const UNSETTLED_BLOCKS_MIN: i64 = 256;
 const PAGE_BLOCKS_MAX: u64 = 16;
 
+/// By so many blocks the stores to files that have readers may pass the limit, before those are refused too.
+const SHARED_OVERDRAFT_MAX: i64 = 2 * UNSETTLED_BLOCKS_MIN;
+
 /// What mappings have had of one quota on this node.
 #[derive(Default)]
 pub(super) struct Stores {
@@ -27,6 +33,16 @@ pub(super) struct Stores {
     lent_blocks: BTreeMap<FileId, u64>,
     /// Whether they have taken more than the allowance, and no room has been found since.
     have_overdrawn: bool,
+    /// The files that are mapped for writing, and of which a reader has been given holes.
+    shared: BTreeSet<FileId>,
+    /// How much of the overdraft has gone to those.
+    shared_overdraft_blocks: i64,
+}
+
+impl Stores {
+    fn refuses(&self, is_for_writer: bool) -> bool {
+        self.have_overdrawn && (is_for_writer || self.shared_overdraft_blocks > SHARED_OVERDRAFT_MAX)
+    }
 }
 
 impl Quotas {
@@ -36,7 +52,13 @@ impl Quotas {
     }
 
     /// Notes that a mapping of `file` gets `blocks` of holes. After `NoAllowance` it turns to [`Quotas::settle`].
-    pub fn hand_out_holes(&self, quotas: &[QuotaId], file: FileId, blocks: u64) -> Result<()> {
+    pub fn hand_out_holes(
+        &self,
+        quotas: &[QuotaId],
+        file: FileId,
+        blocks: u64,
+        is_for_writer: bool,
+    ) -> Result<()> {
         for &quota in quotas.iter().filter(|_| blocks > 0) {
             let is_due = self.with_account(quota, |account| {
                 let blocks_max = account.spare().blocks.max(if blocks <= PAGE_BLOCKS_MAX {
@@ -44,7 +66,8 @@ impl Quotas {
                 } else {
                     0
                 });
-                account.stores.have_overdrawn || account.stores.unsettled_blocks + blocks as i64 > blocks_max
+                account.stores.refuses(is_for_writer)
+                    || account.stores.unsettled_blocks + blocks as i64 > blocks_max
             });
             if is_due == Some(true) {
                 return Err(Error::NoAllowance { quota, need: Amount::of_blocks(1) });
@@ -54,28 +77,33 @@ impl Quotas {
             self.with_account(quota, |account| {
                 account.stores.unsettled_blocks += blocks as i64;
                 *account.stores.lent_blocks.entry(file).or_default() += blocks;
+                account.stores.shared.extend((!is_for_writer).then_some(file));
             });
         }
         Ok(())
     }
 
     /// Lets mappings have holes again, or fails with `OverQuota`. The caller has collected their stores, and holds no lock.
-    pub async fn settle(self: &Rc<Self>, quota: QuotaId) -> Result<()> {
+    pub async fn settle(self: &Rc<Self>, quota: QuotaId, is_for_writer: bool) -> Result<()> {
         let need = Amount::of_blocks(1);
-        if self.with_account(quota, |account| account.stores.have_overdrawn) == Some(true) {
+        if self.with_account(quota, |account| account.stores.refuses(is_for_writer)) == Some(true) {
             self.raise_allowance(quota, need).await?;
+            self.with_account(quota, |it| {
+                (it.stores.have_overdrawn, it.stores.shared_overdraft_blocks) = (false, 0)
+            });
         } else {
             // An allowance makes the next settlement come later. A reader need not wait for it.
             let quotas = self.clone();
             allmend_env::spawn(async move { drop(quotas.raise_in_turn(quota, need).await) });
         }
-        self.with_account(quota, |it| (it.stores.unsettled_blocks, it.stores.have_overdrawn) = (0, false));
+        self.with_account(quota, |it| it.stores.unsettled_blocks = 0);
         Ok(())
     }
 
     /// The files whose pages must be dropped, since stores to their holes could pass `quota`. Each is named once.
     pub fn holes_to_take_back(&self, quota: QuotaId, is_open: impl Fn(FileId) -> bool) -> Vec<FileId> {
         let files = self.with_account(quota, |account| {
+            account.stores.shared.retain(|file| is_open(*file));
             let lent = &mut account.stores.lent_blocks;
             lent.retain(|file, blocks| *blocks > 0 && is_open(*file));
             let is_too_much =
@@ -95,7 +123,13 @@ impl Quotas {
         let amount = Amount::of_blocks(blocks);
         self.charge(label, amount).unwrap_or_else(|_| {
             for quota in self.limiting(label) {
-                self.with_account(quota, |it| it.stores.have_overdrawn |= it.spare().blocks < amount.blocks);
+                self.with_account(quota, |it| {
+                    if it.spare().blocks < amount.blocks {
+                        it.stores.have_overdrawn = true;
+                        it.stores.shared_overdraft_blocks +=
+                            if it.stores.shared.contains(&file) { amount.blocks } else { 0 };
+                    }
+                });
             }
             label.map_or_else(Charge::default, |label| self.overdraw(label, amount))
         })

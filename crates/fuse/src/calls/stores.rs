@@ -185,6 +185,7 @@ impl Adapter {
         &self,
         file: &Rc<File>,
         quota: QuotaId,
+        is_for_writer: bool,
         thread: u32,
     ) -> Result<(), Errno> {
         let this = self.this.upgrade().expect("it is in use");
@@ -196,7 +197,7 @@ impl Adapter {
             let this = self.this.upgrade().expect("it is in use");
             spawn(async move { drop(this.changing(&file, Some(WHOLE_FILE)).await) });
         }
-        self.fs.settle_stores(quota).await.map_err(errno)
+        self.fs.settle_stores(quota, is_for_writer).await.map_err(errno)
     }
 
     /// [`Adapter::collect_stores`] for one inode, whose dirty pages the kernel may have been made to send.

@@ -120,7 +120,7 @@ impl Adapter {
                     return Err(Errno::AGAIN);
                 }
                 drop(turn);
-                Box::pin(self.count_stores(file, quota, request.header.thread)).await?;
+                Box::pin(self.count_stores(file, quota, open.is_mapper(), request.header.thread)).await?;
                 turn = self.cache.turn_to_fill(inode).await;
                 continue;
             }
