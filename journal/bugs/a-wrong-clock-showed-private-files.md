@@ -10,6 +10,6 @@ To keep the permissions of the whole path in each record would need no clock. Bu
 
 **Cost.** On a volume with a trash, a directory's move or wider mode asks the first member once in two seconds, and waits up to 0.4 s for a paused node. While a clock is ahead, what is removed for as long after an opening is shown only to its owner, its remover and root.
 
-**What is left.** The wrong clock is missed if its node does not answer, if it was set within the last two seconds, or if its node has gone before filing the record.
+That missed a wrong clock if its node did not answer, if it was set within the last two seconds, or if its node had gone before filing the record. Such a clock is now [outvoted at the removal](a-wrong-clock-restores-an-older-version.md), where there is anybody to do so.
 
-**Tests.** `what_was_removed_before_an_opening_stays_secret_whatever_the_clocks_show`, and `nor_does_a_wrong_clock_show_it_whose_node_leaves_at_once`, which is expected to fail.
+**Tests.** `what_was_removed_before_an_opening_stays_secret_whatever_the_clocks_show` and `nor_does_a_wrong_clock_show_it_whose_node_leaves_at_once`.

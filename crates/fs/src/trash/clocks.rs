@@ -33,15 +33,19 @@ pub(super) struct Clocks {
     /// Of this node's readings, the one that is furthest ahead.
     own: Cell<Option<Reading>>,
     others: RefCell<FxHashMap<Slot, Answer>>,
+    /// When the volume was made, once that has been needed.
+    pub volume_made: Cell<Option<SystemTime>>,
     /// What each bin has stored, and when this node first saw that.
     bins: RefCell<FxHashMap<FileId, (BinClock, Instant)>>,
 }
 
 #[derive(Clone, Copy)]
-struct Answer {
+pub(super) struct Answer {
     node: NodeId,
-    time: Option<SystemTime>,
-    asked: Instant,
+    /// Its [`Clocks::own`], and its time of day.
+    pub times: Option<(SystemTime, SystemTime)>,
+    pub asked: Instant,
+    pub heard: Instant,
 }
 
 impl Clocks {
@@ -52,6 +56,11 @@ impl Clocks {
             self.own.set(Some((present, env::now())));
         }
         ahead.map_or(present, |ahead| ahead.max(present))
+    }
+
+    /// What `node` said when it was last asked.
+    pub fn last_answer(&self, node: NodeId) -> Option<Answer> {
+        self.others.borrow().get(&node.slot).copied().filter(|it| it.node == node)
     }
 
     /// What the clock of a locked `bin` shows.
@@ -89,7 +98,7 @@ impl Clocks {
 impl Fs {
     pub(super) fn serve_clock(&self) {
         self.trash.clocks.own();
-        self.serve(CLOCK, async |fs, _, (): ()| fs.trash.clocks.own());
+        self.serve(CLOCK, async |fs, _, (): ()| (fs.trash.clocks.own(), env::wall_clock()));
     }
 
     /// No less than the age of `file`, which was `born` then. `None` if its creator does not tell.
@@ -97,24 +106,23 @@ impl Fs {
         self.time_of(file.creator()?).await?.duration_since(system_time(born)).ok()
     }
 
-    async fn time_of(&self, node: NodeId) -> Option<SystemTime> {
+    pub(super) async fn time_of(&self, node: NodeId) -> Option<SystemTime> {
         let clocks = &self.trash.clocks;
         if node == self.cluster.me() {
             return Some(clocks.own());
         }
-        let known = clocks.others.borrow().get(&node.slot).copied();
-        let answer = match known.filter(|it| it.node == node && it.asked.elapsed() < ANSWER_LASTS) {
+        let answer = match clocks.last_answer(node).filter(|it| it.asked.elapsed() < ANSWER_LASTS) {
             Some(answer) => answer,
             None if self.cluster.view().standing(node) != Some(Standing::Active) => return None,
             None => {
                 let (asked, ask) = (env::now(), self.ask_since(Protocols::CLOCKS, node, CLOCK, &()));
-                let answer =
-                    Answer { node, time: env::timeout(PATIENCE, ask).await.ok().and_then(Result::ok), asked };
+                let times = env::timeout(PATIENCE, ask).await.ok().and_then(Result::ok);
+                let answer = Answer { node, times, asked, heard: env::now() };
                 clocks.others.borrow_mut().insert(node.slot, answer);
                 answer
             }
         };
-        answer.time?.checked_add(answer.asked.elapsed())
+        answer.times?.0.checked_add(answer.asked.elapsed())
     }
 
     /// What the clock of `bin` shows, and what it showed when it was last stored.

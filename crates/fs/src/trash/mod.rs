@@ -18,6 +18,7 @@
 
 mod bins;
 mod clocks;
+mod dating;
 mod expiry;
 mod filing;
 mod job;

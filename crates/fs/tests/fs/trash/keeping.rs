@@ -191,10 +191,14 @@ fn a_shared_directory_above_a_trash_is_kept_for_its_paths() {
 
 #[test]
 fn the_latest_version_comes_back_whatever_the_clocks_show() {
-    allmend_env::known_bug("a-wrong-clock-restores-an-older-version", "an older version", || {
-        on_volume(256 * MIB, async |rig| {
-            let nodes = [rig.mount().await, rig.mount().await];
-            nodes[0].host.step_wall_clock(3600);
+    for skews in [&[3600, 0][..], &[0, -3600], &[3600, 0, 0], &[0, -3600, 0], &[0, 0, -3], &[3600, 0, -3600]]
+    {
+        on_volume(256 * MIB, async move |rig| {
+            let mut nodes = Vec::new();
+            for skew in skews {
+                nodes.push(rig.mount().await);
+                nodes[nodes.len() - 1].host.step_wall_clock(*skew);
+            }
             let top = nodes[0].run(async |fs| show(fs, WEEK).await).await;
             for (version, node) in (0..).zip(&nodes) {
                 let save = node.run(async move |fs| {
@@ -204,6 +208,30 @@ fn the_latest_version_comes_back_whatever_the_clocks_show() {
                 save.await;
             }
             let undo = nodes[1].run(async move |fs| {
+                restore(fs, "show/scene").await;
+                contents(fs, find(fs, top, "scene").await.unwrap()).await
+            });
+            assert_eq!(undo.await, [skews.len() as u8 - 1], "an older version: {skews:?}");
+        });
+    }
+}
+
+#[test]
+fn so_it_does_if_each_remover_was_alone() {
+    allmend_env::known_bug("a-wrong-clock-restores-an-older-version", "an older version", || {
+        on_volume(256 * MIB, async |rig| {
+            let first = rig.mount().await;
+            let top = first.run(async |fs| show(fs, WEEK).await).await;
+            let save = async move |fs: &Fs, version| {
+                put(fs, top, "scene", &[version]).await.unwrap();
+                fs.unlink(top, b"scene").await.unwrap();
+            };
+            first.host.step_wall_clock(3600);
+            first.run(async move |fs| save(fs, 0).await).await;
+            rig.unmount(&first).await;
+            let second = rig.mount().await;
+            let undo = second.run(async move |fs| {
+                save(fs, 1).await;
                 restore(fs, "show/scene").await;
                 contents(fs, find(fs, top, "scene").await.unwrap()).await
             });

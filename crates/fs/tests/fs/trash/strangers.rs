@@ -1,6 +1,5 @@
 //! A restore gives nobody a right that he did not have.
 
-use allmend_env::known_bug;
 use allmend_fs::{Rename, WriteAt};
 
 use super::restoring::in_show;
@@ -118,7 +117,7 @@ fn what_was_removed_before_an_opening_stays_secret_whatever_the_clocks_show() {
 
 #[test]
 fn nor_does_a_wrong_clock_show_it_whose_node_leaves_at_once() {
-    known_bug("a-wrong-clock-showed-private-files", "he sees it", || {
-        remove_and_open([3600, 0], Some(Duration::ZERO))
-    });
+    for skews in [[3600, 0], [0, -3600]] {
+        remove_and_open(skews, Some(Duration::ZERO));
+    }
 }
