@@ -6,6 +6,6 @@
 
 **Cause.** An overlay calls with its mounter's capabilities, and says itself which bits are to go. FUSE passes on neither, and does not store the mode that an ACL brings.
 
-**Fix.** Where that matters, the node reads the caller's stack and its own capabilities (`calls/overlays.rs`). Once an overlay is met, each open and change costs a look into `/proc`, and one by a weakened root a second. Left: an overlay that is mounted later goes by the old mode of a file whose ACL was set on this node, if nothing has looked at that file since.
+**Fix.** Where that matters, the node reads the caller's stack and its own capabilities (`calls/overlays.rs`). Once an overlay is met, each open and change costs a look into `/proc`, and one by a weakened root a second. An overlay that was mounted just after a `setfacl` still went by the old mode, and let a stranger into a directory. It had found the inode by a trusted name, with no request. A new ACL now ends that trust.
 
-**Test.** `an_overlay_on_the_volume_allows_and_refuses_what_a_local_one_would` in `tests/exactness/access.rs`, and `an_acl_that_is_set_in_an_overlay_binds_at_once` in `overlays.rs` there.
+**Test.** `an_overlay_on_the_volume_allows_and_refuses_what_a_local_one_would` in `tests/exactness/access.rs`, and `an_acl_that_is_set_in_an_overlay_binds_at_once` and the test after it, in `overlays.rs` there.

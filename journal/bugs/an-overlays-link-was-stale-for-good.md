@@ -9,3 +9,12 @@
 **Fix.** An overlay's link to such a file fails with `EXDEV`, after which most tools copy. To refuse the attribute `overlay.metacopy` was rejected: by my reading that would fail every `chmod` of a lower file.
 
 **Test.** `tests/exactness/overlays.rs`: `no_link_in_an_overlay_that_copies_only_metadata_leaves_a_stale_name`.
+
+## With `index=on`
+
+A lower file with two names was copied into the index, without the attribute that says where it came from, [which the node refuses](../decisions/flags-and-overlays.md#overlays). Its `rename` then said `ESTALE`, its `link` made the kernel warn, and the overlay could not be mounted again.
+
+An entry in the index is now refused with `EXDEV`, so such a file stays as it is below. An index works only if all names of a file have one inode, and with that the kernel [confirms renames that it has not made](../decisions/what-fuse-forces-on-names.md#one-hard-link-renamed-onto-another).
+To refuse the whole mount would break those who never change such a file, on kernels where the index is the default.
+
+The test is `an_overlay_with_an_index_calls_no_name_stale_and_can_be_mounted_again`.

@@ -155,3 +155,29 @@ fn an_acl_that_is_set_in_an_overlay_binds_at_once() {
     assert!(!said.contains("secret"), "{said}");
     farm.finish();
 }
+
+#[test]
+fn so_does_one_that_was_set_just_before_the_overlay_was_mounted() {
+    let farm = Farm::new(1);
+    let said = farm.shell(
+        "mkdir -p ../{lower,merged} 0/{upper/dir,work}
+        (cd 0/upper; echo secret | tee dir/file >file; chmod 705 file dir; stat file dir file dir; setfacl -m u:1001:r,o::- file dir)
+        mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=off
+        (cd ../merged; setpriv --reuid 1000 --regid 1000 --clear-groups cat file dir/file || true); umount ../merged",
+    );
+    assert!(!said.contains("secret"), "{said}");
+    farm.finish();
+}
+
+#[test]
+fn an_overlay_with_an_index_calls_no_name_stale_and_can_be_mounted_again() {
+    let farm = Farm::new(1);
+    let said = farm.shell(
+        "mkdir ../{lower,merged} 0/{upper,work}; echo pixels | tee ../lower/single >../lower/one; ln ../lower/{one,two}
+        lay() { mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=on,metacopy=off; }
+        lay; (cd ../merged; echo more >>single; ln single link; touch one || true; mv one three || true) 2>&1; umount ../merged
+        lay; (cd ../merged; cat two link single); umount ../merged",
+    );
+    assert!(!said.contains("Stale") && said.ends_with("pixels\npixels\nmore\npixels\nmore\n"), "{said}");
+    farm.finish();
+}

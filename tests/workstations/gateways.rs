@@ -239,6 +239,18 @@ fn an_nfs_client_can_neither_change_nor_link_a_set_id_program() {
 }
 
 #[test]
+fn an_nfs_client_cannot_link_anothers_new_file_into_a_directory_of_his_own() {
+    expect_guarded(Gateway::ganesha, "new_links");
+}
+
+#[test]
+fn nor_can_he_link_it_beside_itself() {
+    allmend_env::known_bug("ganesha-acted-as-root", "he has linked it", || {
+        expect_guarded(Gateway::ganesha, "links_beside")
+    });
+}
+
+#[test]
 fn no_nfs_client_has_a_lost_write_confirmed_because_another_has_had_the_error() {
     expect_guarded(Gateway::ganesha, "commits");
 }

@@ -93,6 +93,24 @@ def set_id():
         assert tool.stat().st_mode & 0o7777 == 0o775
 
 
+def new_links():
+    """Links a file that another client has just made."""
+    places = "install -dm777 -o1001 loot; install -dm775 -g1000 tmp new; install -d -o1001 home"
+    subprocess.run(places, shell=True, cwd=node, check=True)
+    Nfs(server + AS_ARTIST).save("tmp/mail", b"text")
+    (node / "tmp/mail").chmod(0o600)
+    stranger = Nfs(server + "&uid=1001&gid=1001")
+    stranger.call("link", make("own", 1001, 1001, 0o600).name, "home/own")
+    assert not any(works(stranger.call, "link", "tmp/mail", f"{place}/mail") for place in ["loot", "home"])
+    Nfs(server + AS_ARTIST).call("link", "tmp/mail", "new/mail")
+
+
+def links_beside():
+    Nfs(server + AS_ARTIST).save("lock", b"text")
+    (node / "lock").chmod(0o600)
+    assert not works(Nfs(server + "&uid=1001&gid=1001").call, "link", "lock", "mine"), "he has " + "linked it"
+
+
 def saves_each_write():
     client = BareNfs(1000)
     assert client.write(client.create("scene"), 0, b"a week of work", is_stable=False)

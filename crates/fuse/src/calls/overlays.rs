@@ -103,6 +103,15 @@ impl Drop for Taking<'_> {
     }
 }
 
+/// Fails if `name` would enter a file into an overlay's index, which is `dir`. The overlay would demand one inode for all its
+/// names. It would call them stale, and could not be mounted again. Such a name is a file handle that begins with a magic number.
+pub fn guard_overlays_index(dir: &Inode, name: &[u8]) -> Result<(), Errno> {
+    let is_entry = name.starts_with(b"00fb")
+        && dir.attributes.told().mode & 0o777 == 0
+        && dir.name().is_some_and(|(_, name)| name == "index");
+    if is_entry { Err(Errno::XDEV) } else { Ok(()) }
+}
+
 impl Adapter {
     /// Whether `request` may have more capabilities than its thread is seen to have.
     pub(super) fn may_be_overlays_own(&self, opcode: Opcode, request: &Request) -> bool {

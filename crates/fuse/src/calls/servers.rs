@@ -1,7 +1,7 @@
 //! What a file server gets wrong, and an exported mount makes up for. See `docs/workstations.md`.
 //!
 //! - Ganesha truncates and links as root. So no truncate keeps set-ID bits, root links no file that has them, and
-//!   Ganesha links only what every writer of the new directory could.
+//!   Ganesha links only what every writer of the new directory could, or a new file among the writers of its own.
 //! - Ganesha syncs for all its clients through one descriptor. So a sync that has failed goes on failing for that process.
 //! - Samba removes or renames an open file by the name that it remembers. So it may take a name only from a file that it has open.
 
@@ -21,8 +21,8 @@ const MADE_MAX: usize = 1024;
 
 #[derive(Default)]
 pub struct Servers {
-    /// The files that were last made here. Their makers link them to publish them, or to take a lock.
-    made: RefCell<VecDeque<FileId>>,
+    /// The files that were last made here, and where. Their makers link them to publish them, or to take a lock.
+    made: RefCell<VecDeque<(FileId, FileId)>>,
     /// The processes whose sync of a file has failed, since it was last emptied.
     failed_syncs: RefCell<FxHashMap<FileId, Vec<Option<u32>>>>,
 }
@@ -46,11 +46,16 @@ impl Adapter {
         if is_set_id && request.header.uid == 0 {
             return Err(Errno::PERM);
         }
-        if !self.is_ganesha(request.header.thread) || self.servers.made.borrow().contains(&source.file.id) {
+        if !self.is_ganesha(request.header.thread) {
             return Ok(());
         }
         let dir = self.fs.permissions(self.inode(request.inode())?.file.id).await.map_err(errno)?;
-        if may_every_writer_link(&dir, &file) { Ok(()) } else { Err(Errno::PERM) }
+        if may_every_writer_link(&dir, &file) {
+            return Ok(());
+        }
+        let made = self.servers.made.borrow().iter().copied().find(|(file, _)| *file == source.file.id);
+        let first = self.fs.permissions(made.ok_or(Errno::PERM)?.1).await.or(Err(Errno::PERM))?;
+        if dir == first { Ok(()) } else { Err(Errno::PERM) }
     }
 
     pub(super) fn is_ganesha(&self, thread: u32) -> bool {
@@ -58,10 +63,10 @@ impl Adapter {
         program_of(thread).and_then(|it| program_of(it.process)).is_some_and(|it| it.name == "ganesha.nfsd")
     }
 
-    pub(super) fn note_served_creation(&self, file: FileId) {
+    pub(super) fn note_served_creation(&self, file: FileId, dir: FileId) {
         if self.is_exported() {
             let mut made = self.servers.made.borrow_mut();
-            made.push_front(file);
+            made.push_front((file, dir));
             made.truncate(MADE_MAX);
         }
     }
