@@ -169,6 +169,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A wrong clock restores an older version](bugs/a-wrong-clock-restores-an-older-version.md)
 - [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
+- [A failed job passed for one that had ended with 0](bugs/a-failed-job-passed-for-one-that-had-succeeded.md)
+- [A change that was under way at a takeover failed its job](bugs/a-change-under-way-failed-its-job.md)
 - [A page became dirty after its last close](bugs/a-page-became-dirty-after-its-last-close.md)
 - [A copy into a mapping was lost across an upgrade](bugs/a-copy-was-lost-across-an-upgrade.md)
 - [A full thin disk lost stores to space that was set aside](bugs/a-thin-disk-lost-stores-to-allocated-space.md)

@@ -81,4 +81,4 @@ No job lost anything in silence, no mount hung, and no upgrade failed a job. **T
 
 In the pair that shared its cores, the new build has more changes in doubt. It also has creates and renames that skip their lookup. A guess, not checked: that lookup used to wait for a silent owner before anything was begun.
 
-What is left is a change under way, which fails since nobody knows whether it landed. To get under 1%, a successor must find out, from the end of its predecessor's journal and from the owner's receipts, and carry out again what did not.
+What is left is a change under way, which fails since nobody knows whether it landed. To get under 1%, a successor must find out, from the end of its predecessor's journal and from the owner's receipts, and carry out again what did not. [It now does](../bugs/a-change-under-way-failed-its-job.md), by another route.

@@ -377,7 +377,7 @@ ending(child(lambda: attempt('next', lambda: put('done'))))",
     rig.set_failpoints("fuse.write.before_reply hold");
     script.go("half");
     rig.node(0).wait_for_log("failpoint fuse.write.before_reply");
-    rig.replace_node(Fault::Kill, || {});
+    rig.replace_node(Fault::Kill, || _ = rig.shell("touch 1/frame"));
     script.expect(&["next: EIO"]);
     rig.finish();
 }
@@ -409,8 +409,21 @@ count = os.write(fd, data); attempt('rest', lambda: os.write(fd, data[count:]))"
     rig.set_failpoints("fuse.write.before_reply hold 1");
     job.go("half");
     rig.node(0).wait_for_log("failpoint fuse.write.before_reply");
-    rig.replace_node(Fault::Kill, || {});
+    rig.replace_node(Fault::Kill, || _ = rig.shell("touch 1/log"));
     job.expect(&["rest: EIO"]);
     drop(follower);
+    rig.finish();
+}
+
+#[test]
+fn a_failed_job_passes_nothing_on_though_its_agent_is_slow_to_wait_for_it() {
+    let rig = Rig::new(&[]);
+    let agent = loser(
+        &rig,
+        "job = child(lambda: (os.setpgid(0, 0), lose(), pause(), os._exit(1)))
+os.waitid(os.P_PID, job, os.WEXITED | os.WNOWAIT); attempt('agent', lambda: put('done'))",
+    );
+    rig.replace_node(Fault::Kill, || {});
+    agent.expect(&["agent: done"]);
     rig.finish();
 }

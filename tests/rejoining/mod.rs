@@ -2,6 +2,7 @@
 //!
 //! Node 0 is the one that is replaced, and node 1 acts meanwhile.
 
+mod begun;
 mod descriptors;
 mod ends;
 mod jobs;

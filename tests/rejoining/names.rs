@@ -45,7 +45,7 @@ fn a_directory_can_be_renamed_after_two_kills_in_one_rename() {
     job.go("half");
     mount.wait_for_failpoint("fs.move.before_announcing");
     rig.replace_node(Fault::Kill, || mount.set_later_failpoints("fuse.follow.begin hold"));
-    job.expect(&["there: EIO"]);
+    job.expect(&["there: None"]);
     rig.renew(Fault::Kill);
     wait_until("the rename", || std::fs::rename(rig.path(0, "y/shot"), rig.path(0, "x/shot")).is_ok());
     rig.finish();

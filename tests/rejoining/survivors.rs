@@ -96,7 +96,7 @@ os.write(fd, b'late'); os.mkdir('own/late'); os.close(fd); say('done')",
 }
 
 #[test]
-fn a_change_that_had_not_begun_is_made_once_and_one_that_had_fails() {
+fn a_change_that_had_not_begun_is_made_once_and_so_is_one_that_had() {
     for options in [&[][..], &["--oldest-kernel"]] {
         let rig = Rig::new(options);
         rig.shell("cd 0; mkdir a b; touch a/old b/old");
@@ -110,9 +110,9 @@ fn a_change_that_had_not_begun_is_made_once_and_one_that_had_fails() {
             .iter()
             .for_each(|it| rig.node(0).wait_for_failpoint(it));
         rig.replace_node(Fault::Kill, || {});
-        begun.expect(&["rename: EIO"]);
+        begun.expect(&["rename: None"]);
         waiting.expect(&["mkdir: None"]);
-        assert_eq!(rig.shell("ls 0/a; ls 1/b"), "old\nnew\nold\n");
+        assert_eq!(rig.shell("ls 0/a; ls 1/b"), "new\nnew\nold\n");
         rig.finish();
     }
 }

@@ -87,6 +87,8 @@ pub enum Error {
     Contended,
     #[error("writes to the file could not be stored; the log of the node that made them says why")]
     WritesLost,
+    #[error("an earlier node had begun the change, and the volume does not show whether it was made")]
+    InDoubt,
     #[error("block {block} is corrupt: {damage}")]
     Corrupt { block: BlockAddr, damage: Damage },
     #[error("the file's block at offset {offset} fails its checksum")]
@@ -148,6 +150,7 @@ impl Error {
             Self::Interrupted => libc::EINTR,
             Self::Stale | Self::Displaced | Self::LeaseVoid | Self::Contended => libc::ESTALE,
             Self::WritesLost
+            | Self::InDoubt
             | Self::Corrupt { .. }
             | Self::BadSum { .. }
             | Self::Disk(_)

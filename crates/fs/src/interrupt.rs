@@ -4,12 +4,13 @@
 //! instead, and gives up at the next point where the volume is as a crash could have left it: between two
 //! transactions. What it has done by then stays done, and it commits nothing more unless that is owed.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 
 use allmend_env::{Instant, now};
 use tokio::sync::Notify;
 
+use crate::deed::{Log, Step};
 use crate::{Error, Result};
 
 tokio::task_local! {
@@ -28,20 +29,17 @@ struct State {
     /// When the call last changed something on this node.
     acted: Cell<Option<Instant>>,
     is_hurried: Cell<bool>,
-    /// See [`before_acting`].
-    before_acting: Cell<Option<Box<dyn FnOnce()>>>,
+    log: OnceCell<Box<Log>>,
     change: Notify,
 }
 
-impl State {
-    fn begin(&self) {
-        self.before_acting.take().into_iter().for_each(|note| note());
-    }
+pub(crate) fn begin_log(log: Log) {
+    _ = CURRENT.try_with(|call| call.0.log.set(Box::new(log)));
 }
 
-/// Has `note` called just before the running call first changes anything, here or through another node.
-pub fn before_acting(note: impl FnOnce() + 'static) {
-    _ = CURRENT.try_with(|call| call.0.before_acting.set(Some(Box::new(note))));
+/// `None` unless the running call keeps its deeds.
+pub(crate) fn with_log<T>(work: impl FnOnce(&Log) -> T) -> Option<T> {
+    CURRENT.try_with(|call| call.0.log.get().map(|log| work(log))).ok()?
 }
 
 impl Interrupt {
@@ -110,7 +108,6 @@ impl Drop for Entrusted {
 pub(crate) fn entrust() -> Result<Entrusted> {
     check()?;
     let interrupt = current();
-    interrupt.0.begin();
     interrupt.0.entrusted.update(|count| count + 1);
     Ok(Entrusted(interrupt))
 }
@@ -128,13 +125,11 @@ pub(crate) fn check() -> Result<()> {
     }
 }
 
-/// [`check`], for a change that is made in this very turn.
-pub(crate) fn act() -> Result<()> {
+/// [`check`], for a `step` that is taken in this very turn.
+pub(crate) fn act<'a>(step: impl FnOnce() -> Option<Step<'a>>) -> Result<()> {
     check()?;
-    _ = CURRENT.try_with(|call| {
-        call.0.begin();
-        call.0.acted.set(Some(now()));
-    });
+    with_log(|log| step().map(|step| log.note(step))).flatten().transpose()?;
+    _ = CURRENT.try_with(|call| call.0.acted.set(Some(now())));
     Ok(())
 }
 

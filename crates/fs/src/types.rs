@@ -134,6 +134,13 @@ pub struct Renamed {
     pub other: Option<FileId>,
 }
 
+impl Renamed {
+    /// The same for a call with one name, which `file` has gained or lost.
+    pub(crate) fn only(file: FileId) -> Self {
+        Self { moved: file, other: None }
+    }
+}
+
 /// The attributes to change.
 #[derive(Clone, Copy, Debug, Default)]
 #[allow(missing_docs, reason = "as in `Attr`")]

@@ -12,6 +12,7 @@ use bytes::Bytes;
 
 use super::write_back::Order;
 use super::{BLOCK, blocks_of, joined};
+use crate::deed::{self, State, Step};
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
@@ -46,6 +47,7 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<(u64, Growth)> {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
+        let at = deed::earlier_offset().map_or(at, WriteAt::Offset);
         let is_page = matches!(at, WriteAt::Within(_));
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
@@ -79,6 +81,7 @@ impl Fs {
             };
             // See `confirm_if_open_elsewhere`. The lock is kept meanwhile, since more of the caller's append may follow.
             let must_confirm = !is_page && self.is_open_elsewhere(&locked).await?;
+            deed::note_place(offset, data.len());
             if is_last {
                 Box::pin(self.write_set_aside(&locked, offset, &data)).await?;
                 if must_confirm {
@@ -295,8 +298,9 @@ impl Fs {
             let stored = block * BLOCK..locked.fields().size.get().min((block + 1) * BLOCK);
             old.push((block, joined(self.read_cached_or_stored(locked, stored).await?)));
         }
+        let (time, size) = (now(), locked.size().max(offset + data.len() as u64));
         // The caller may have been killed, and let go, during those reads.
-        interrupt::act()?;
+        interrupt::act(|| Some(Step::Change(locked, State::new(time, size))))?;
         self.change_buffer(locked, |buffer| {
             old.iter().for_each(|(block, bytes)| buffer.put(block * BLOCK, bytes));
             buffer.adopt(offset, data, self.buffered.stride_blocks.div_ceil(4));
@@ -304,7 +308,7 @@ impl Fs {
             if offset < stored {
                 buffer.overwrites_to = buffer.overwrites_to.max(stored.min(offset + data.len() as u64));
             }
-            (buffer.size, buffer.modified) = (buffer.size.max(offset + data.len() as u64), now());
+            (buffer.size, buffer.modified) = (size, time);
         });
         Ok(())
     }

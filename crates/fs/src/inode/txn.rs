@@ -16,11 +16,12 @@ use allmend_journal::{Change, Lsn};
 use allmend_locks::Birth;
 
 use super::InodeCache;
+use crate::deed::{Deed, Stamp, State, Step};
 use crate::inode::tree::Tree;
 use crate::inode::{Exclusive, Inode};
 use crate::quota::Charge;
 use crate::space::{Claim, Ledger, Reservation, has_unfinished_work};
-use crate::{Error, Lock, Result, interrupt};
+use crate::{Error, Lock, Renamed, Result, interrupt};
 
 /// How many changed tree nodes go along with a lock.
 const RECENT_NODES: usize = 4;
@@ -38,6 +39,15 @@ pub(crate) enum Fate {
     Deleted,
 }
 
+/// What a transaction is to the call that makes it. One of its edits says so for all.
+#[derive(Clone, Copy)]
+pub(crate) enum Role {
+    /// Nothing of it shows if the call goes no further.
+    Prepares,
+    /// It makes the call's change of names, which has this outcome.
+    Decides(Renamed),
+}
+
 /// Uncommitted changes to one file.
 pub(crate) struct Edit<'a> {
     pub tree: Tree<'a>,
@@ -48,6 +58,7 @@ pub(crate) struct Edit<'a> {
     /// The keys of the directory entries that it changes.
     pub entry_keys: Vec<u64>,
     pub is_owed: bool,
+    pub role: Option<Role>,
     /// Whether it must be durable before any more of the file's data is written.
     pub precedes_data: bool,
     /// How many pages the ledger had when this began.
@@ -102,6 +113,7 @@ impl<'a> Edit<'a> {
             remover: None,
             entry_keys: Vec::new(),
             is_owed: false,
+            role: None,
             precedes_data: false,
             ledger_pages: cache.ledger.borrow().pages(),
             locked,
@@ -211,6 +223,22 @@ impl<'a> Edit<'a> {
         self.free(addr.into());
     }
 
+    /// What a successor must know of a transaction of these `edits`.
+    fn step(edits: &[Self]) -> Option<Step<'a>> {
+        let stamp = |edit: &Self| Stamp::of(edit.locked.map(|it| it.fields().changed), &edit.tree.root);
+        Some(match (edits.iter().find_map(|edit| edit.role), edits) {
+            (Some(Role::Prepares), _) => Step::Whole(Deed::Nothing),
+            (Some(Role::Decides(files)), _) => {
+                Step::Whole(Deed::Committed(files, edits.iter().map(stamp).collect()))
+            }
+            (None, []) => return None,
+            (None, [Self { locked: Some(locked), tree, .. }]) => {
+                Step::Change(locked, State::of_fields(tree.root.inode()))
+            }
+            (None, _) => Step::Whole(Deed::Unknown),
+        })
+    }
+
     /// Makes its changes to `ledger`.
     fn enter_in(&self, ledger: &mut Ledger) {
         let file = self.file();
@@ -271,7 +299,7 @@ impl InodeCache {
             room = self.journal.room().await?;
         }
         if !edits.as_mut().iter().any(|edit| edit.is_owed) {
-            interrupt::act()?;
+            interrupt::act(|| Edit::step(edits.as_mut()))?;
             if edits.as_mut().iter().any(|edit| !edit.claims.is_empty()) {
                 self.expect_room_on_disk()?;
             }

@@ -9,11 +9,12 @@ use allmend_locks::Mode;
 use super::entries::{Target, check_name};
 use super::owner::{Asker, Description, NewName, Reach};
 use crate::inode::tree::Tree;
-use crate::inode::txn::Edit;
+use crate::inode::txn::{Edit, Role};
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
 use crate::{
-    Caller, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Permissions, Result, Root, SetAttr,
+    Caller, Entry, Error, Fs, Handle, IfExists, Lock, Lookup, NewFile, Permissions, Renamed, Result, Root,
+    SetAttr, deed,
 };
 
 /// The most names that a file can be given. Each that a node's kernel knows adds to the cost of every call on the file.
@@ -91,6 +92,8 @@ impl Fs {
         check_name(name)?;
         if file == dir {
             return Err(Error::NotPermitted);
+        } else if deed::landed().is_some() {
+            return Box::pin(self.answer_again(file, |entry, _| entry)).await;
         }
         loop {
             match self.link_within_quota(file, dir, name, caller).await {
@@ -131,6 +134,7 @@ impl Fs {
             edits[0].add_links(1, time)?;
             edits[0].inherit_age(self.age_of_vacant(dir, name));
             edits[1].set_entry(name, Some(Target { file, kind: child.kind() }), time).await?;
+            edits[0].role = Some(Role::Decides(Renamed::only(file)));
             self.commit(edits).await?;
             Ok(self.entry(&parent, &child))
         })
@@ -192,6 +196,8 @@ impl Fs {
         check_name(name)?;
         if new.target.len() >= BLOCK_BYTES {
             return Err(Error::NameTooLong);
+        } else if let Some(made) = deed::landed() {
+            return Box::pin(self.answer_again(made.moved, answer)).await;
         }
         let make = async |provisional: &Provisional<'_>, space: &Reservation| {
             let mut tries = 0;
@@ -222,6 +228,7 @@ impl Fs {
             let (file, time) = (child.file(), child.fields().born);
             let mut edit = Edit::new(self, &parent, space);
             edit.set_entry(name, Some(Target { file, kind: new.kind }), time).await?;
+            edit.role = Some(Role::Decides(Renamed::only(file)));
             failpoint("fs.create.before_commit").await;
             self.commit([child, edit]).await?;
             let child = self.newborn(file);
@@ -233,6 +240,13 @@ impl Fs {
         let (entry, child) = self.with_space(attempt).await?;
         self.note_made(dir, name, &child);
         Ok(answer(Entry { attr: Some(self.attr(&child)), ..entry }, &child))
+    }
+
+    /// For a call by which an earlier node has given `file` a name.
+    async fn answer_again<T>(&self, file: FileId, answer: impl Fn(Entry, &Shared) -> T) -> Result<T> {
+        let locked = self.exclusive(file).await?;
+        let (kind, attr) = (locked.kind(), Some(self.attr(&locked)));
+        Ok(answer(Entry { file, kind, attr, valid_until: allmend_env::Instant::ZERO }, &locked))
     }
 
     pub(super) async fn expect_vacant(&self, dir: &Shared, name: &[u8]) -> Result<()> {

@@ -24,6 +24,7 @@ mod unnamed;
 
 use allmend_format::FileId;
 use futures::future::LocalBoxFuture;
+pub(crate) use owner::{CallId, SentUpdate};
 
 use crate::inode::{Exclusive, Namespace};
 use crate::{Fs, Result};

@@ -13,7 +13,7 @@ use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, Shared, now};
 use crate::space::Reservation;
-use crate::{Caller, Error, Fs, Renamed, Result, Root};
+use crate::{Caller, Error, Fs, Renamed, Result, Root, deed};
 
 /// What becomes of a name that is about to be removed.
 #[derive(Clone, Copy, Default)]
@@ -44,6 +44,9 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<FileId> {
         check_name(name)?;
+        if let Some(removed) = deed::landed() {
+            return Ok(removed.moved);
+        }
         self.note_removal(dir, name);
         self.with_space(async |space| {
             let mut tries = 0;
@@ -124,7 +127,7 @@ impl Fs {
         let tree = self.note_for_trash(child, &mut edits[1], (dir, name), keeping, caller).await?;
         edits[0].keep_for_paths(tree);
         failpoint("fs.unlink.before_commit").await;
-        self.commit_call(forwarded, &scope.inodes, edits, Renamed { moved: child.id, other: None }).await?;
+        self.commit_call(forwarded, &scope.inodes, edits, Renamed::only(child.id)).await?;
         self.directories.hints.note(dir, name, None);
         failpoint("fs.unlink.after_commit").await;
         Ok(child.id)

@@ -19,7 +19,7 @@ use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
 use crate::inode::{Provisional, Shared, now};
 use crate::space::Reservation;
-use crate::{Caller, Error, Fs, Lock, NewFile, Rename, Renamed, Result, Root, WRITE};
+use crate::{Caller, Error, Fs, Lock, NewFile, Rename, Renamed, Result, Root, WRITE, deed};
 
 /// The old name and the new, each as directory and name.
 type Names<'a> = [(FileId, &'a [u8]); 2];
@@ -53,6 +53,9 @@ impl Fs {
         caller: &dyn Caller,
     ) -> Result<Renamed> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
+        if let Some(renamed) = deed::landed() {
+            return Ok(renamed);
+        }
         let mut refused = None;
         loop {
             match self.rename_within_quota(names, rule, caller).await {

@@ -141,12 +141,17 @@ impl Allocator {
         Ok(was_pinned)
     }
 
-    fn may_be_reopened(&self, file: FileId) -> bool {
-        // The answer that it is closed has brought along the view in which its last pin ended.
+    /// Whether a node that may yet get a successor can have heard of `file`.
+    pub(crate) fn may_interest_a_successor(&self, file: FileId) -> bool {
+        // Its lock, or the answer that it is closed, has brought along the view in which that node ended.
         self.notice_deaths();
         let spared = &self.orphans.spared;
-        if !spared.is_on() || self.locks.is_unheard_of(Lock::File(file).key()) && !spared.is_in_transit.get()
-        {
+        spared.is_on() && (!self.locks.is_unheard_of(Lock::File(file).key()) || spared.is_in_transit.get())
+    }
+
+    fn may_be_reopened(&self, file: FileId) -> bool {
+        let spared = &self.orphans.spared;
+        if !self.may_interest_a_successor(file) {
             return false;
         }
         let closed_at = *spared.closed_at.borrow_mut().entry(file).or_insert(Some(now()));

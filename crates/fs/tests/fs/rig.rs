@@ -137,9 +137,20 @@ pub struct Trap(Rc<Cell<bool>>);
 
 impl Trap {
     pub fn set(step: &'static str, fault: Fault) -> Self {
+        Self::set_where(|_| true, step, fault)
+    }
+
+    pub fn set_for(node: &Node, step: &'static str, fault: Fault) -> Self {
+        let victim = node.host;
+        Self::set_where(move |host| host == victim, step, fault)
+    }
+
+    fn set_where(is_victim: impl Fn(Host) -> bool + 'static, step: &'static str, fault: Fault) -> Self {
         let is_sprung = Rc::new(Cell::new(false));
         let trap = Self(is_sprung.clone());
-        sim::on_failpoint(move |_, name| (name == step && !is_sprung.replace(true)).then_some(fault));
+        sim::on_failpoint(move |host, name| {
+            (name == step && is_victim(host) && !is_sprung.replace(true)).then_some(fault)
+        });
         trap
     }
 

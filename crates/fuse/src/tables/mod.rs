@@ -14,6 +14,7 @@ use std::cell::RefCell;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
 
+pub(crate) use self::notes::Deed;
 pub use self::notes::Note;
 use crate::kernel::OPEN_MAX;
 

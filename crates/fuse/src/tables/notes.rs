@@ -20,6 +20,10 @@ const BYTES: usize = 4;
 
 const CHUNK_BYTES: usize = 8 * (WORDS - BYTES - 1);
 
+/// The name of a chunk that is no note, but the deed of the request whose number it has for a place. Its count is zero, so an
+/// older release takes it for a part of an unfinished note, and drops it.
+const DEED: u64 = 9;
+
 /// What a note is about.
 #[derive(Clone, Copy)]
 pub enum Note {
@@ -49,6 +53,20 @@ impl Note {
     }
 }
 
+/// One that is being replaced reads as empty, which leaves its call in doubt.
+#[derive(Clone, Copy)]
+pub(crate) struct Deed(Record);
+
+impl Deed {
+    pub fn set(self, bytes: &[u8]) {
+        self.0.set_bytes(BYTES, bytes);
+    }
+
+    pub fn get(self) -> Vec<u8> {
+        self.0.bytes(BYTES).collect()
+    }
+}
+
 /// The chunks of each note, in order.
 #[derive(Default)]
 pub(super) struct Index {
@@ -63,6 +81,9 @@ impl Index {
         for (serial, mut chunks) in versions {
             index.last_serial = serial;
             chunks.sort_by_key(|chunk| chunk.get(PLACE));
+            if chunks[0].get(NAME) == DEED {
+                continue;
+            }
             let is_whole = chunks.len() as u64 == chunks[0].get(COUNT);
             let unwanted =
                 if is_whole { index.notes.insert(chunks[0].get(NAME), chunks) } else { Some(chunks) };
@@ -91,6 +112,25 @@ impl Tables {
             chunks => index.notes.insert(note.name(), chunks),
         };
         old.into_iter().flatten().for_each(|chunk| self.chunks.remove(chunk));
+    }
+
+    /// Adds a place for the [deeds](allmend_fs::keep_deeds) of the request with this number.
+    pub(crate) fn add_deed(&self, unique: u64) -> Deed {
+        let index = &mut *self.notes.borrow_mut();
+        index.last_serial += 1;
+        Deed(self.chunks.add(&[index.last_serial, DEED, unique, 0, 0]))
+    }
+
+    /// Each of those, with its request.
+    pub(crate) fn deeds(&self) -> impl Iterator<Item = (u64, Deed)> + use<> {
+        self.chunks
+            .records()
+            .filter(|chunk| chunk.get(NAME) == DEED)
+            .map(|chunk| (chunk.get(PLACE), Deed(chunk)))
+    }
+
+    pub(crate) fn remove_deed(&self, deed: Deed) {
+        self.chunks.remove(deed.0);
     }
 
     /// The bytes of a note, or none.

@@ -21,7 +21,7 @@ use super::access::Access;
 use super::route::Route;
 use super::update::{Step, Verdict};
 use crate::inode::tree::Tree;
-use crate::inode::txn::Edit;
+use crate::inode::txn::{Edit, Role};
 use crate::inode::{Exclusive, now};
 use crate::names::entries::Target;
 use crate::names::lookup::Find;
@@ -122,6 +122,11 @@ impl<'a> Asker<'a> {
             let mut heir = Edit::new(self.fs, &moved, self.space);
             heir.inherit_age(keeping.age);
             self.fs.commit([self.prepare_removal(to, replaced, keeping).await?, heir]).await?;
+        } else if self.fs.may_interest_a_successor(moved.id) {
+            // Its successor may be about to ask whether anybody has renamed the file (`sent`).
+            let mut edit = Edit::new(self.fs, &moved, self.space);
+            edit.role = Some(Role::Prepares);
+            self.fs.commit([edit]).await?;
         }
         let steps = [step(from, Some(&moved), None), step(to, replaced.as_ref(), Some(&moved))];
         let verdict = self.update(&steps, None, replaced.as_ref()).await;

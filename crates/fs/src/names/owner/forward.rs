@@ -17,7 +17,8 @@ use super::pending_request::{Order, PendingRequest};
 use super::reading::Reading;
 use super::receipt::{CallId, Lane};
 use super::route::TRIES_MAX;
-use crate::inode::txn::Edit;
+use crate::deed::{self, Deed};
+use crate::inode::txn::{Edit, Role};
 use crate::inode::{Exclusive, Provisional};
 use crate::names::entries::Target;
 use crate::names::scope::Origin;
@@ -119,12 +120,28 @@ impl Fs {
         }
 
         let lane = Lane::take(self, dir).await?;
+        let outcome = self.forward_in(&lane, owner, (call, guesses[0]), (caller, credentials), tries).await;
+        // The lane's next call replaces the receipt.
+        outcome.iter().for_each(|files| deed::note(|| files.map_or(Deed::Nothing, Deed::Landed)));
+        outcome
+    }
+
+    async fn forward_in(
+        &self,
+        lane: &Lane<'_>,
+        owner: NodeId,
+        (call, guess): (&Call<'_>, Option<Target>),
+        (caller, mut credentials): (&dyn Caller, Credentials),
+        tries: &mut u32,
+    ) -> Result<Option<Renamed>> {
+        let dir = lane.id.dir;
         for _ in 0..ROUNDS_MAX {
             // A crash must not keep this change and lose what the caller did before it.
             self.journal.durable(self.journal.last()).await?;
             failpoint("fs.update.before_request").await;
             let (pending_request, request) =
-                (PendingRequest::Forwarded(lane.id.serial), (lane.id, call, guesses[0], &credentials));
+                (PendingRequest::Forwarded(lane.id.serial), (lane.id, call, guess, &credentials));
+            deed::note(|| Deed::Forwarded(lane.id));
             let reply = self.send_pending_request((owner, pending_request), peers::FORWARD, &request).await?;
             failpoint("fs.update.after_answer").await;
             match reply {
@@ -223,7 +240,7 @@ impl Fs {
                 Call::Remove { name: (dir, name), is_directory } => {
                     let removed =
                         self.remove_here(provisional, (*dir, name), *is_directory, caller, space, origin);
-                    removed.await.map(|moved| Renamed { moved, other: None })
+                    removed.await.map(Renamed::only)
                 }
                 Call::Rename { names, rule, .. } => {
                     let names = names.each_ref().map(|(dir, name)| (*dir, &**name));
@@ -246,7 +263,10 @@ impl Fs {
         mut edits: Vec<Edit<'_>>,
         files: Renamed,
     ) -> Result<()> {
-        let Some((id, order)) = forwarded else { return self.commit(edits).await.map(drop) };
+        let Some((id, order)) = forwarded else {
+            edits[0].role = Some(Role::Decides(files));
+            return self.commit(edits).await.map(drop);
+        };
         let edit = edits.iter_mut().find(|edit| edit.file() == id.dir).expect("the call names the directory");
         edit.write_receipt(id, files).await?;
         let mut inodes: Vec<_> = inodes.iter().collect();

@@ -16,6 +16,7 @@
 //! - `asker`, `update`, `batch`, `prepared`: the files stay with the node that asks.
 //! - `forward`, `convoy`, `credentials`, `receipt`: the owner takes the files, and runs the whole call.
 //! - `pending_request`, `reading`, `hush`: neither request takes effect after its call has failed.
+//! - `sent`: what became of an update whose asker has ended.
 
 mod access;
 mod asker;
@@ -32,6 +33,7 @@ mod prepared;
 mod reading;
 mod receipt;
 mod route;
+mod sent;
 mod update;
 mod vacancy;
 
@@ -46,8 +48,10 @@ pub use listing::Bookmark;
 pub(super) use listing::Listings;
 pub(super) use ownership::Spread;
 pub(super) use pending_request::{Order, PendingRequests};
-pub(super) use receipt::{CallId, Lanes};
+pub(crate) use receipt::CallId;
+pub(super) use receipt::Lanes;
 pub(super) use route::{Reach, Routes, TRIES_MAX};
+pub(crate) use sent::SentUpdate;
 pub use vacancy::NewName;
 
 impl crate::Fs {

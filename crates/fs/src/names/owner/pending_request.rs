@@ -26,7 +26,7 @@ use std::future::pending;
 use std::time::Duration;
 
 use allmend_cluster::Channel;
-use allmend_env::{Instant, now, reached, sleep_until, timeout};
+use allmend_env::{Instant, failpoint, now, reached, sleep_until, timeout};
 use allmend_format::{FileId, NodeId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -116,6 +116,7 @@ impl Fs {
         channel: Channel,
         request: &impl Serialize,
     ) -> Result<Option<A>> {
+        failpoint("fs.update.sending").await;
         let pending_requests = &self.directories.pending_requests;
         let (reading, term_end) = match pending_request {
             PendingRequest::Update(_) => (pending_requests.readings.of(owner), now() + TERM + TERM_MARGIN),

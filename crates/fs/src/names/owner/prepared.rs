@@ -29,7 +29,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::data::Question;
 use crate::inode::tree::Tree;
-use crate::inode::txn::{Edit, Fate};
+use crate::inode::txn::{Edit, Fate, Role};
 use crate::inode::{Exclusive, Shared, now};
 use crate::space::Reservation;
 use crate::{Error, Fs, Lock, Result, peers};
@@ -84,7 +84,7 @@ impl Edit<'_> {
         let fields = self.fields();
         (fields.parent, fields.prepared_key) = (dir, key.into());
         fields.set(Flag::PreparedLink, true);
-        self.fate = Fate::Listed;
+        (self.fate, self.role) = (Fate::Listed, Some(Role::Prepares));
     }
 
     /// Makes the entry under `key`, in the directory that `dir` edits, this file's fallback.

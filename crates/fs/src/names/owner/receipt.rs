@@ -5,6 +5,7 @@
 //! any more, and none has to be collected. The asker pins the directory meanwhile, so that it is not freed.
 
 use std::cell::{Cell, RefCell};
+use std::cmp::Ordering;
 use std::ops::ControlFlow;
 
 use allmend_cluster::Channel;
@@ -82,12 +83,31 @@ impl Question for CallId {
     type Answer = Option<Renamed>;
 
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Option<Renamed>> {
+        Ok(self.last_in_lane(fs, dir).await?.filter(|(age, _)| age.is_eq()).map(|(_, files)| files))
+    }
+}
+
+impl CallId {
+    /// What the last call in its lane did, and whether that was an earlier one, this one or a later.
+    async fn last_in_lane(&self, fs: &Fs, dir: &Shared) -> Result<Option<(Ordering, Renamed)>> {
         let key = Receipt::key(self.asker.slot, self.lane);
         let found = Tree::of(fs, dir)
             .scan(key..=key, |_, value| Receipt::decode(value).map(ControlFlow::Break))
             .await?;
-        let own = found.filter(|it| (it.generation, it.serial) == (self.asker.generation, self.serial));
-        Ok(own.map(|Receipt { moved, other, .. }| Renamed { moved, other }))
+        Ok(found.map(|Receipt { generation, serial, moved, other }| {
+            ((generation, serial).cmp(&(self.asker.generation, self.serial)), Renamed { moved, other })
+        }))
+    }
+}
+
+impl Fs {
+    /// What the `call` of a node that has ended did, if it happened. Its slot's next node may have used the lane since.
+    pub(crate) async fn inherited_receipt(&self, call: CallId) -> Result<Option<Renamed>> {
+        match call.last_in_lane(self, &self.shared(call.dir).await?).await? {
+            Some((Ordering::Greater, _)) => Err(Error::InDoubt),
+            Some((Ordering::Equal, files)) => Ok(Some(files)),
+            _ => Ok(None),
+        }
     }
 }
 

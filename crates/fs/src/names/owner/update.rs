@@ -15,11 +15,13 @@ use serde::{Deserialize, Serialize};
 use super::Description;
 use super::pending_request::{Order, PendingRequest};
 use super::reading::Reading;
+use super::sent::SentUpdate;
+use crate::deed::{self, Deed};
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, now};
 use crate::names::entries::Target;
 use crate::space::Reservation;
-use crate::{Error, Fs, Result, peers};
+use crate::{Error, Fs, Renamed, Result, peers};
 
 /// An update that has been overtaken more often than this joins a batch.
 const RENEWALS_MAX: u32 = 2;
@@ -76,6 +78,22 @@ impl Fs {
         self.journal.durable(self.journal.last()).await?;
         failpoint("fs.update.before_request").await;
         let witness = steps[0].file().expect("a step changes something");
+        let files = Renamed { moved: witness, other: steps.get(1).and_then(|it| Some(it.expected?.file)) };
+        deed::note(|| {
+            SentUpdate::of(self, dir, witness, steps).map_or(Deed::Unknown, |it| Deed::Updated(files, it))
+        });
+        let verdict = self.await_verdict(owner, (dir, description), witness, steps).await?;
+        deed::note(|| if verdict == Verdict::Done { Deed::Landed(files) } else { Deed::Nothing });
+        Ok(verdict)
+    }
+
+    async fn await_verdict(
+        &self,
+        owner: NodeId,
+        (dir, description): (FileId, &Description),
+        witness: FileId,
+        steps: &[Step<'_>],
+    ) -> Result<Verdict> {
         let (pending_request, request) = (PendingRequest::Update(witness), (dir, description, steps));
         // The links of an interrupted call must still be resolved. It fails at its next try.
         let Ok(verdict) = self.send_pending_request((owner, pending_request), peers::UPDATE, &request).await

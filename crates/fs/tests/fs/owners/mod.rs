@@ -12,6 +12,7 @@ mod ownership;
 mod passing;
 mod permissions;
 mod races;
+mod resumed;
 mod ring;
 mod steps;
 

@@ -1,8 +1,7 @@
 //! What each request passes on a mount that outlives its node.
 //!
 //! - All that a reply makes true is in the tables before the reply is sent.
-//! - A change is marked before it has any effect. If the node ends, the successor fails a marked request, and carries out
-//!   any other as if it were new.
+//! - A change is marked before it has any effect. If the node ends, the successor carries out any other as if it were new.
 //! - A node that has stopped answers nothing more, and so leaves its requests to the successor.
 
 use std::cell::Cell;
@@ -12,12 +11,13 @@ use std::rc::Rc;
 use allmend_env::now;
 use rustix::io::Errno;
 
+use super::begun::Mark;
 use super::{Phase, Succession};
 use crate::calls::{Adapter, Answer};
 use crate::protocol::abi::{CopyIn, Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
-use crate::tables::{Note, Record};
+use crate::tables::Note;
 
 /// The kernel adds this to the number of a request that it sends again (`FUSE_UNIQUE_RESEND`).
 pub const RESENT: u64 = 1 << 63;
@@ -26,7 +26,7 @@ pub const RESENT: u64 = 1 << 63;
 pub struct Admitted {
     succession: Rc<Succession>,
     unique: u64,
-    mark: Rc<Cell<Option<Record>>>,
+    mark: Rc<Cell<Option<Mark>>>,
     is_working: bool,
 }
 
@@ -37,7 +37,7 @@ impl Admitted {
         if !succession.precautions.kernel_resends {
             succession.tables.write_note(Note::Request(unique), &[]);
         }
-        mark.take().inspect(|mark| succession.tables.begun.remove(*mark));
+        mark.take().inspect(|mark| mark.remove(&succession.tables));
         if is_working {
             succession.stop_working();
         }
@@ -189,7 +189,7 @@ impl Adapter {
         Ok(())
     }
 
-    /// The error for a request that an earlier process had begun, or that comes from a barred job.
+    /// The error for a request that comes from a barred job. One that an earlier process had begun gets its mark back.
     fn refusal_for(
         &self,
         admitted: &Admitted,
@@ -204,14 +204,9 @@ impl Adapter {
             && let Some(mark) = half_made.remove(&admitted.unique)
         {
             admitted.mark.set(Some(mark));
-            succession.jobs.leave_in_doubt(
-                request.header.thread,
-                request.peek().ok().filter(|_| opcode == Opcode::Write),
-            );
             if matches!(opcode, Opcode::Rename | Opcode::Rename2) {
-                self.follow_failed(request);
+                self.follow_half_made(request);
             }
-            return Some(Errno::IO);
         }
         if !self.has_barred_jobs() || matches!(kind, Kind::Release | Kind::WriteBack) {
             return None;
@@ -259,11 +254,15 @@ impl Adapter {
         if opcode == Opcode::Setlkw {
             allmend_env::failpoint("fuse.lock.admitted").await;
         }
-        if kind == Kind::Change {
-            let (tables, mark, unique) = (succession.tables.clone(), admitted.mark.clone(), admitted.unique);
-            allmend_fs::before_acting(move || mark.set(Some(tables.begun.add(&[unique]))));
-        }
-        let answer = self.carry_out(opcode, request).await;
+        let half_made = admitted.mark.get().map(|_| request.peek().ok().filter(|_| opcode == Opcode::Write));
+        let answer = match kind {
+            // Its source may have changed.
+            Kind::Change if opcode == Opcode::Copy && half_made.is_some() => Err(Errno::IO),
+            Kind::Change => {
+                self.carry_out_marked((admitted.unique, admitted.mark.clone()), opcode, request).await
+            }
+            _ => self.carry_out(opcode, request).await,
+        };
         if matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
             self.await_patience().await;
         }
@@ -275,7 +274,13 @@ impl Adapter {
             Err(_) if self.is_serving() => pending().await,
             // No successor follows a node that is leaving, and the change may not be durable.
             Err(_) if kind == Kind::Change => Err(Errno::IO),
-            _ => answer,
+            _ => answer.inspect_err(|errno| {
+                if let Some(write) = half_made.filter(|_| *errno == Errno::IO) {
+                    let thread = request.header.thread;
+                    tracing::warn!("the {opcode:?} of thread {thread} fails, since the last node may or may not have made it");
+                    succession.jobs.leave_in_doubt(thread, write);
+                }
+            }),
         }
     }
 

@@ -63,8 +63,8 @@ impl Adapter {
         }
     }
 
-    /// For a `rename` that an earlier process had begun, and that fails. It may have reached the tables, and has not reached the kernel.
-    pub(super) fn follow_failed(&self, rename: &Request) {
+    /// For a `rename` that an earlier process had begun. It may have reached the tables, and has not reached the kernel.
+    pub(super) fn follow_half_made(&self, rename: &Request) {
         let parents = [Some(rename.inode()), rename.peek().ok().map(NodeId)];
         let all = self.cache.inodes.borrow().all();
         let is_inside = |inode: &&Rc<Inode>| {

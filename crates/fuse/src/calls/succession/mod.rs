@@ -7,6 +7,7 @@
 //! call of its processes fails from then on.
 //!
 //! - `admission` is what each request passes on its way in and out.
+//! - `begun` finishes the changes that the last node had not answered.
 //! - `risks` keeps the list of who would lose something, and keeps it short.
 //! - `descriptors` keeps the table of what is open.
 //! - `directories` makes up for the moves that no node has heard of.
@@ -17,6 +18,7 @@
 //! - `takeover` is a successor's first work, and `handover` the last work of a node that is upgraded.
 
 mod admission;
+mod begun;
 mod descriptors;
 mod directories;
 mod dismissed;
@@ -44,7 +46,7 @@ pub use self::dismissed::note_dismissal;
 use self::risks::Risks;
 use super::Adapter;
 use crate::protocol::abi::TransferIn;
-use crate::tables::{Note, Record, Tables};
+use crate::tables::{Note, Tables};
 
 /// A thread, and the process group that it was in when it called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -188,7 +190,7 @@ pub struct Succession {
     losses_told: Cell<u64>,
     has_barred_descriptors: Cell<bool>,
     /// The changes that an earlier process had begun, by the numbers of their requests.
-    half_made: RefCell<FxHashMap<u64, Record>>,
+    half_made: RefCell<FxHashMap<u64, begun::Mark>>,
 }
 
 impl Succession {

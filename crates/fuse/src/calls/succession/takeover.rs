@@ -54,7 +54,6 @@ impl Adapter {
         self.handles.go_on_after(tables.header.get(Field::LastHandle));
         let descriptors = tables.handles.records().map(Descriptor).map(|it| (it.handle(), it));
         succession.descriptors.replace(descriptors.collect());
-        succession.half_made.replace(tables.begun.records().map(|mark| (mark.get(0), mark)).collect());
     }
 
     /// Makes the kernel safe to serve, and bars the jobs that have lost something. `unanswered` has the numbers of all
@@ -68,12 +67,7 @@ impl Adapter {
             return Err("the kernel had more than the tables could hold".into());
         }
         let unanswered = FxHashSet::from_iter(unanswered.iter().map(|unique| unique & !RESENT));
-        succession.half_made.borrow_mut().retain(|unique, mark| {
-            unanswered.contains(unique) || {
-                tables.begun.remove(*mark);
-                false
-            }
-        });
+        succession.inherit_marks(&unanswered);
         let mut open = FxHashMap::<NodeId, Vec<Descriptor>>::default();
         let recorded = Vec::from_iter(succession.descriptors.borrow().values().copied());
         for descriptor in recorded {
@@ -116,8 +110,8 @@ impl Adapter {
         pause_for(FOLLOWING_MAX, self.follow_working_directories(succession)).await;
         let half_made = succession.half_made.borrow().len();
         if half_made > 0 {
-            tracing::warn!("{half_made} calls fail, since the last node had begun their changes");
-            // Until then a directory's owner might yet make a change whose call is about to fail.
+            tracing::info!("the last node had begun the changes of {half_made} calls");
+            // Until then a directory's owner might yet make one of them.
             sleep_until(Instant::from_nanos(header.get(Field::CallersKeptUntil))).await;
         }
         Ok(())

@@ -1,0 +1,91 @@
+//! A change that its node has begun and not answered is made once, or fails if the volume cannot tell.
+
+use super::rig::{Fault, Job, Rig};
+use crate::common::wait_until;
+
+/// Each call, and what `look` then finds in the directories `d` and `e`.
+const CALLS: [(&str, &str); 8] = [
+    ("os.mkdir('d/sub')", "d/sub"),
+    ("os.rmdir('d/sub')", ""),
+    ("os.close(os.open('d/a', os.O_CREAT | os.O_EXCL))", "d/a"),
+    ("os.rename('d/a', 'd/b')", "d/b"),
+    ("os.link('d/b', 'd/c')", "d/b d/c"),
+    ("os.unlink('d/b')", "d/c"),
+    ("os.rename('d/c', 'e/c')", "e/c"),
+    ("os.rename('e/c', 'd/c')", "d/c"),
+];
+
+fn look(rig: &Rig, node: usize) -> String {
+    rig.shell(&format!("cd {node}; find d e -mindepth 1 | sort | xargs")).trim().into()
+}
+
+/// Kills node 0 when `call` has come to `step`.
+fn interrupt(rig: &Rig, (before, call): (&str, &str), step: &str, meanwhile: &str) -> Job {
+    let job = rig.job(&format!("{before}\npause(); attempt('call', lambda: {call})"));
+    let hits =
+        || rig.node(0).log().matches(&format!("failpoint {}\n", step.split(' ').next().unwrap())).count();
+    let earlier = hits();
+    rig.set_failpoints(step);
+    job.go("half");
+    wait_until(step, || hits() > earlier);
+    rig.replace_node(Fault::Kill, || _ = rig.shell(meanwhile));
+    job
+}
+
+#[test]
+fn a_change_of_names_is_made_once_whether_or_not_its_commit_had_landed() {
+    for step in ["journal.commit.before_write hold", "journal.commit.after_write hold"] {
+        let rig = Rig::new(&[]);
+        rig.shell("mkdir 0/d 0/e");
+        for (call, names) in CALLS {
+            interrupt(&rig, ("", call), step, "").expect(&["call: None"]);
+            assert_eq!([look(&rig, 0), look(&rig, 1)], [names; 2], "{call} at {step}");
+        }
+        rig.finish();
+    }
+}
+
+#[test]
+fn an_append_is_made_once_whether_or_not_it_had_landed() {
+    for step in ["journal.commit.before_write hold", "journal.commit.after_write hold"] {
+        let rig = Rig::new(&[]);
+        rig.put("log", "old");
+        let open = "fd = os.open('log', os.O_WRONLY | os.O_APPEND | os.O_SYNC)";
+        interrupt(&rig, (open, "os.write(fd, b'new')"), step, "").expect(&["call: 3"]);
+        assert_eq!(rig.get("log"), "oldnew", "{step}");
+        rig.finish();
+    }
+}
+
+#[test]
+fn so_is_one_that_comes_in_pieces() {
+    let rig = Rig::new(&[]);
+    rig.put("log", "old");
+    let follower = std::fs::File::open(rig.path(1, "log")).unwrap();
+    let open = "fd = os.open('log', os.O_WRONLY | os.O_APPEND); data = b'0123456' * 500000";
+    interrupt(&rig, (open, "os.write(fd, data)"), "fuse.write.before_reply hold 1", "")
+        .expect(&["call: 3500000"]);
+    assert!(rig.get("log") == format!("old{}", "0123456".repeat(500_000)));
+    drop(follower);
+    rig.finish();
+}
+
+#[test]
+fn a_change_of_a_file_is_repeated_unless_another_node_has_written_to_it_since() {
+    let rig = Rig::new(&[]);
+    let calls = [
+        ("os.pwrite(fd, b'BAD', 0) and None", "fuse.write.before_reply hold", "BAD"),
+        ("os.ftruncate(fd, 1)", "fuse.confirm.begin hold", "o"),
+        ("os.posix_fallocate(fd, 0, 4)", "fuse.allocate.before_reply hold", "old\0"),
+    ];
+    for (call, step, contents) in calls {
+        let script = ("fd = os.open('table', os.O_WRONLY)", call);
+        rig.shell("printf old > 1/table");
+        interrupt(&rig, script, step, "").expect(&["call: None"]);
+        assert_eq!(rig.get("table"), contents);
+        rig.shell("printf old > 1/table");
+        interrupt(&rig, script, step, "printf newer > 1/table").expect(&["call: EIO"]);
+        assert_eq!(rig.get("table"), "newer");
+    }
+    rig.finish();
+}
