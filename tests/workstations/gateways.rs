@@ -229,6 +229,11 @@ fn an_nfs_client_empties_only_a_file_that_he_may_write() {
 }
 
 #[test]
+fn no_nfs_client_is_offered_the_version_in_which_it_would_read_zeros() {
+    expect_guarded(Gateway::ganesha, "versions");
+}
+
+#[test]
 fn an_nfs_client_is_held_to_acls_as_on_a_node() {
     expect_guarded(Gateway::ganesha, "acls");
 }

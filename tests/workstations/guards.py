@@ -51,6 +51,13 @@ def empties():
         assert file.read_text() == ("" if may else "scene"), name
 
 
+def versions():
+    def status(minor):
+        return int.from_bytes(BareNfs().send(1, words(0, minor, 0))[4:8], "big")
+
+    assert [status(minor) for minor in range(3)] == [0, 0, 10021]
+
+
 def acls():
     table = [
         (0o600, "u:1005:rw"),
