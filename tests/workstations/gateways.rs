@@ -271,6 +271,11 @@ fn an_smb_client_deletes_no_file_but_the_one_that_it_has_open() {
 }
 
 #[test]
+fn an_smb_client_renames_and_deletes_a_link_but_not_one_that_has_replaced_its_file() {
+    expect_guarded(Gateway::samba, "deletes_links");
+}
+
+#[test]
 fn two_nfs_servers_that_start_together_have_different_epochs() {
     let rig = rig();
     configure(&rig.dir().join("start"), include_str!("../../packaging/gateway/start-ganesha"), &[]);

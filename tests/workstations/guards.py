@@ -218,6 +218,21 @@ def deletes():
         assert (node / name).exists() == is_replaced, name
 
 
+def deletes_links():
+    client = Smb(server)
+    for name in ["v1", "scene"]:
+        make(name, 0, 0, 0o666)
+    (node / "latest").symlink_to("v1")
+    client.rename("latest", "approved")
+    client.unlink("approved")
+    file = client.share.create("scene", DesiredAccess=0xC0010000, ShareAccess=7, CreateDisposition=1)
+    (node / "scene").rename(node / "v2")
+    (node / "scene").symlink_to("v1")
+    client.share.delete_on_close(file, True)
+    works(client.close, file)
+    assert sorted(os.listdir(node)) == ["scene", "v1", "v2"]
+
+
 def deletes_later():
     """The gateway's node is replaced while the files are open."""
     client, reader = Smb(server), Smb(server)

@@ -135,6 +135,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// Whether `thread` may have a descriptor of a file that has lost this `name`, in any directory.
+    fn may_hold_former(&self, _thread: u32, _name: Vec<u8>) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { true })
+    }
+
     /// False if `thread` could have mounted something without being root.
     fn is_in_first_user_namespace(&self, _thread: u32) -> bool {
         true

@@ -96,9 +96,17 @@ impl Adapter {
         let is_samba =
             self.is_exported() && kernel.program_of(thread).is_some_and(|it| it.name.starts_with("smbd"));
         let Some(dir) = self.file_of(name.0).filter(|_| is_samba) else { return Ok(()) };
-        match self.fs.resolve(dir, &name.1).await.map_err(errno)?.0 {
-            Some(file) if !kernel.holds_without_namesake(thread, file.block().0).await => Err(Errno::BUSY),
-            _ => Ok(()),
+        let Some(file) = self.fs.resolve(dir, &name.1).await.map_err(errno)?.0 else { return Ok(()) };
+        if kernel.holds_without_namesake(thread, file.block().0).await {
+            return Ok(());
+        }
+        // Samba opens a link's target, and not the link. Nor does it open the file in which it keeps a resource fork.
+        let forked = name.1.strip_prefix(b"._");
+        let is_never_open = forked.is_some()
+            || self.fs.permissions(file).await.is_ok_and(|it| it.mode & libc::S_IFMT == libc::S_IFLNK);
+        match is_never_open && !kernel.may_hold_former(thread, forked.unwrap_or(&name.1).to_vec()).await {
+            true => Ok(()),
+            false => Err(Errno::BUSY),
         }
     }
 }

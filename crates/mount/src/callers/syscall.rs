@@ -358,6 +358,14 @@ pub fn holds_without_namesake(thread: u32, ino: u64) -> bool {
     !its.is_empty() && !others.iter().any(|(_, path)| its.iter().any(|(_, own)| own == path))
 }
 
+/// See [`Kernel::may_hold_former`](allmend_fuse::Kernel::may_hold_former).
+pub fn may_hold_former(thread: u32, name: &[u8]) -> bool {
+    let Ok(all) = std::fs::read_dir(format!("/proc/{thread}/fd")) else { return true };
+    let ending = [b"/", name, b" (deleted)"].concat();
+    let mut paths = all.flatten().filter_map(|entry| std::fs::read_link(entry.path()).ok());
+    paths.any(|path| path.as_os_str().as_encoded_bytes().ends_with(&ending))
+}
+
 /// A caller's descriptors.
 pub(crate) struct Descriptors(u32, HashMap<i32, String>);
 

@@ -376,6 +376,12 @@ impl Kernel for Device {
         procfs::keeps_set_id(thread, group) == Some(true)
     }
 
+    fn may_hold_former(&self, thread: u32, name: Vec<u8>) -> LocalBoxFuture<'static, bool> {
+        spawn_blocking(move || syscall::may_hold_former(thread, &name))
+            .map(|it| it.unwrap_or(true))
+            .boxed_local()
+    }
+
     fn holds_without_namesake(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
         spawn_blocking(move || syscall::holds_without_namesake(thread, ino))
             .map(Result::unwrap_or_default)
