@@ -38,9 +38,8 @@ install -Dm644 -t %{buildroot}/usr/share/zsh/site-functions manual/_allmend
 
 # Mounts are not restarted: that would take the files from running jobs. See "Upgrades" in operations.md.
 %post
-if [ "$1" -gt 1 ]; then
-    /usr/share/allmend/keep-trust
-fi
+[ "$1" -gt 1 ] || /usr/share/allmend/keep-trust /etc --new
+/usr/share/allmend/keep-trust
 if [ -d /run/systemd/system ]; then
     systemctl daemon-reload || true
     # As the next boot would, so that a value in /etc/sysctl.d wins over ours.

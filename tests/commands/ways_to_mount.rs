@@ -108,8 +108,12 @@ fn an_upgrade_of_the_package_keeps_each_configuration_without_a_secret_mounting(
         let mut command = Command::new("sh");
         command.args(["-c", include_str!("../../packaging/keep-trust"), "keep-trust"]).arg(farm.dir());
         let said = farm.run_command(command).expect_success();
-        assert!(said.contains("open.conf") == is_first && said.contains("fstab"), "{said}");
+        assert!(said.contains("open.conf") == is_first && said.contains("fstab") == is_first, "{said}");
+        if is_first {
+            fs::write(file("later"), "DIR=/mnt/new").unwrap();
+        }
     }
+    assert_eq!(fs::read_to_string(file("later")).unwrap(), "DIR=/mnt/new", "a later upgrade has opened it");
     assert_eq!(
         fs::read_to_string(file("open")).unwrap().matches("\nALLMEND_TRUST_LOCAL_USERS=true\n").count(),
         1
