@@ -249,8 +249,23 @@ fn promtool(farm: &Farm, arguments: &str) {
 }
 
 #[test]
-fn promtool_accepts_the_metrics_and_every_alert_rests_on_one_and_has_advice() {
+fn the_metrics_name_no_tree_unasked() {
     let farm = with_metrics();
+    let tree = farm.path(0, "telltale");
+    fs::create_dir(&tree).unwrap();
+    farm.must(["quota", "set", tree.to_str().unwrap(), "--files", "2k"]);
+    let shown = farm.must(["quota", "show", tree.to_str().unwrap(), "--json"]);
+    let number = &serde_json::from_str::<serde_json::Value>(&shown).unwrap()[0]["number"];
+    let page = get(&farm.node(0), "/metrics");
+    assert!(!page.contains("telltale"), "{page}");
+    assert!(page.contains(&format!("allmend_quota_limit_files{{path=\"#{number}\"}} 2000\n")), "{page}");
+    farm.finish();
+}
+
+#[test]
+fn promtool_accepts_the_metrics_and_every_alert_rests_on_one_and_has_advice() {
+    let mount_options = vec!["--metrics", "127.0.0.1:0", "--metrics-show-paths"];
+    let farm = Farm::with(1, Setup { mount_options, ..Setup::default() });
     farm.shell("mkdir 0/a 0/b 0/c");
     farm.must(["quota", "set", farm.path(0, "a").to_str().unwrap(), "--bytes", "1.5M", "--files", "2k"]);
     let response = get(&farm.node(0), "/metrics");

@@ -99,6 +99,11 @@ pub struct Args {
     // Prometheus runs, on a trusted network. Its cost was not measured. See `journal/decisions/watching.md`.
     #[arg(long, value_name = "ADDR")]
     metrics: Option<SocketAddr>,
+    /// Have the metrics name each quota by its tree's path, and not by its number.
+    // It gains readable dashboards, at no cost in speed. Off, since anybody who reaches the port can read those names.
+    // Turn it on if they are no secret. See `journal/bugs/the-metrics-showed-paths.md`.
+    #[arg(long, env = "ALLMEND_METRICS_SHOW_PATHS", value_parser = clap::builder::BoolishValueParser::new())]
+    metrics_show_paths: bool,
     /// How often to write the heartbeat, at most every 250ms. Use the same timeouts on all nodes. [default: 100ms]
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration)]
     heartbeat_interval: Option<Duration>,
@@ -378,7 +383,7 @@ impl Args {
         let reporter = Reporter::start(fs, session.stats_reader(), session.jobs_reader());
         if let Some(listener) = metrics {
             tracing::info!("serving metrics at http://{}/metrics", listener.local_addr());
-            reporter.serve_metrics(listener);
+            reporter.serve_metrics(listener, self.metrics_show_paths);
         }
         tracing::info!("mounted {} on {dir} as node {}", self.disk.url, fs.cluster().me());
         allmend_mount::request_timeout_setting().inspect(|name| {

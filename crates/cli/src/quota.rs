@@ -114,6 +114,7 @@ fn show(dir: &Path, as_json: bool) -> Result<()> {
     let object = |quota: &QuotaReport| {
         json!({
             "path": quota.path,
+            "number": quota.id.number(),
             "state": state(quota),
             "bytes": quota.bytes(),
             "bytes_limit": quota.bytes_limit(),

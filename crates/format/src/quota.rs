@@ -40,7 +40,8 @@ impl QuotaId {
         self.index() / PAGE_QUOTAS
     }
 
-    pub(crate) fn number(self) -> u16 {
+    /// Its number.
+    pub fn number(self) -> u16 {
         self.0.get()
     }
 

@@ -95,10 +95,13 @@ pub(crate) fn render(stats: &Value) -> String {
     lines.join("\n") + "\n"
 }
 
-/// The figures of `quotas`, each by path.
-pub(crate) fn of_quotas(quotas: &[QuotaReport]) -> Value {
+/// The figures of `quotas`, each by its path if the page `shows_paths`, or else by `#` and its number.
+pub(crate) fn of_quotas(quotas: &[QuotaReport], shows_paths: bool) -> Value {
+    let label = |it: &QuotaReport| {
+        it.path.clone().map(|path| if shows_paths { path } else { format!("#{}", it.id.number()) })
+    };
     let by_path = |figure: fn(&QuotaReport) -> Option<u64>| {
-        Value::from_iter(quotas.iter().filter_map(|quota| Some((quota.path.clone()?, figure(quota)?))))
+        Value::from_iter(quotas.iter().filter_map(|quota| Some((label(quota)?, figure(quota)?))))
     };
     json!({
         "bytes": by_path(|quota| Some(quota.bytes())),

@@ -134,12 +134,15 @@ impl Reporter {
         reporter
     }
 
-    /// Starts to answer Prometheus on `listener`.
-    pub fn serve_metrics(self: Rc<Self>, listener: Listener) {
-        allmend_env::spawn(http::serve(listener, Rc::new(move || self.clone().page().boxed_local())));
+    /// Starts to answer Prometheus on `listener`. It names no file, unless it `shows_paths` of quotas.
+    pub fn serve_metrics(self: Rc<Self>, listener: Listener, shows_paths: bool) {
+        allmend_env::spawn(http::serve(
+            listener,
+            Rc::new(move || self.clone().page(shows_paths).boxed_local()),
+        ));
     }
 
-    async fn page(self: Rc<Self>) -> Option<String> {
+    async fn page(self: Rc<Self>, shows_paths: bool) -> Option<String> {
         let fs = self.fs.upgrade()?;
         let (disk, asked) = (fs.cluster().disk().clone(), fs.clone());
         let (capacity, quotas) = futures::future::join(
@@ -149,7 +152,7 @@ impl Reporter {
         .await;
         let mut stats = self.stats(&fs);
         stats["capacity"] = json!(capacity);
-        stats["quotas"] = metrics::of_quotas(&quotas);
+        stats["quotas"] = metrics::of_quotas(&quotas, shows_paths);
         Some(metrics::render(&stats))
     }
 
