@@ -287,3 +287,22 @@ fn a_node_that_is_leaving_calls_no_live_files_handle_stale() {
     node.clear_failpoints();
     assert_eq!(answer, Some(Errno::NOMEM));
 }
+
+#[test]
+fn each_of_a_files_many_links_has_a_handle_that_opens_it_on_another_node() {
+    let farm = Farm::new(2);
+    farm.shell(
+        r#"echo pixels >0/file; python3 - <<'END'
+import ctypes, os, struct
+libc, top = ctypes.CDLL(None), os.open("1", os.O_RDONLY)
+for number in range(1100):
+    os.link("0/file", f"0/{number}")
+for number in range(0, 1100, 7):
+    handle = ctypes.create_string_buffer(struct.pack("I", 128), 136)
+    assert libc.name_to_handle_at(-100, f"0/{number}".encode(), handle, ctypes.byref(ctypes.c_int()), 0) == 0
+    with open(libc.open_by_handle_at(top, handle, os.O_RDONLY)) as file:
+        assert file.read() == "pixels\n"
+END"#,
+    );
+    farm.finish();
+}

@@ -10,6 +10,9 @@
 //! | 40 to 52 | A *tag*. It keeps apart the inodes that one kernel has for a block, and is even for a directory. |
 //! | 53 to 63 | The creator's slot. Until the inode is first written home, only that node has it. |
 //!
+//! The kernel's table of inodes hashes little but the low bits. So in a *far* id, which a file gets only after a thousand
+//! others, the high bits are mixed into those, and bit 39 is set.
+//!
 //! Nothing in a node id is trusted. A block counts as an inode only with the volume's seal, and the file that it
 //! names is then locked and loaded like any other. The generation is keyed too, so it cannot be worked out.
 
@@ -27,6 +30,9 @@ const TAG_BITS: u32 = 13;
 const SLOT_SHIFT: u32 = BLOCK_BITS + TAG_BITS;
 
 const _: () = assert!(SLOTS_MAX as u64 <= 1 << (u64::BITS - SLOT_SHIFT));
+
+const NEAR_ALIASES: u64 = 1024;
+const FAR: u64 = 1 << (BLOCK_BITS - 1);
 
 /// Odd, so that 8,192 serials in a row have different tags. The golden section keeps a file's further tags from those of the
 /// files that follow it.
@@ -46,6 +52,12 @@ impl FileHandles {
 
     /// The node id for this `alias` of `file`. Those after the first 4,096 give up the creator's slot.
     pub fn node_id(file: FileId, alias: u64) -> u64 {
+        let id = Self::near_id(file, alias);
+        if alias < NEAR_ALIASES || id & FAR != 0 { id } else { flip_far(id) }
+    }
+
+    /// An earlier release has given these for all aliases.
+    fn near_id(file: FileId, alias: u64) -> u64 {
         let (slot, incarnation) = file.creator().map_or((0, 0), |it| (it.slot.0, it.generation));
         let first_tag = u64::from(incarnation.wrapping_mul(0x9E37_79B9) >> 16 << 1);
         let tag = (first_tag + u64::from(file.serial()) * TAG_STEP + 2 * alias) % (1 << TAG_BITS);
@@ -57,9 +69,10 @@ impl FileHandles {
     /// For which alias [`FileHandles::node_id`] gives `node_id`. `None` if that is of another block, or another kind of file.
     pub fn alias(file: FileId, node_id: u64) -> Option<u64> {
         let first = Self::node_id(file, 0);
+        let node_id = if node_id & !first & FAR == 0 { node_id } else { flip_far(node_id) };
         let ahead = |shift: u32, bits: u32| (node_id >> shift).wrapping_sub(first >> shift) % (1 << bits);
         let alias = (ahead(SLOT_SHIFT, u64::BITS - SLOT_SHIFT) << TAG_BITS | ahead(BLOCK_BITS, TAG_BITS)) / 2;
-        (Self::node_id(file, alias) == node_id).then_some(alias)
+        (Self::near_id(file, alias) == node_id).then_some(alias)
     }
 
     /// The generation that goes with `node_id` while that stands for `file`.
@@ -67,6 +80,11 @@ impl FileHandles {
         let [a, b, c, d]: [[u8; 8]; 4] = zerocopy::transmute!([file, self.root]);
         u64::from_le_bytes(self.key.seal([node_id.to_le_bytes(), a, b, c, d].as_bytes())) as u32
     }
+}
+
+/// Turns a near id into a far one, and back.
+fn flip_far(node_id: u64) -> u64 {
+    node_id ^ FAR ^ node_id >> BLOCK_BITS
 }
 
 fn block_of(node_id: u64) -> BlockAddr {
@@ -86,6 +104,13 @@ impl Fs {
     /// The file that now lives where `node_id` points, or [`Error::Stale`]. Only the generation can tell whether it
     /// is the one that a handle means. A right `guess` spares a read of the disk.
     pub async fn find_by_node_id(&self, node_id: u64, guess: Option<FileId>) -> Result<Attr> {
+        match self.find_by_near_id(node_id, guess).await {
+            Err(Error::Stale) if node_id & FAR != 0 => self.find_by_near_id(flip_far(node_id), None).await,
+            found => found,
+        }
+    }
+
+    async fn find_by_near_id(&self, node_id: u64, guess: Option<FileId>) -> Result<Attr> {
         let (addr, creator) = (block_of(node_id), Slot((node_id >> SLOT_SHIFT) as u16));
         if let Some(attr) = self.first_alive(guess.into_iter().chain(self.journaled_inode(addr))).await? {
             return Ok(attr);
@@ -174,6 +199,15 @@ mod tests {
             assert_eq!(FileHandles::alias(file(SLOTS_MAX - 1, 5), id), Some(alias));
             assert_eq!(FileHandles::alias(file(SLOTS_MAX - 1, 6), id), None);
         }
+    }
+
+    #[test]
+    fn the_ids_of_many_links_differ_in_their_low_bits_and_an_earlier_releases_are_still_known() {
+        let file = FileId::new(BlockAddr(54_321), NodeId { slot: Slot(3), generation: 7 }, 5);
+        assert_eq!(FileHandles::alias(file, FileHandles::node_id(file, 5000)), Some(5000));
+        let low_bits = (0..60_000).map(|alias| FileHandles::node_id(file, alias) as u32);
+        assert!(BTreeSet::from_iter(low_bits).len() > 58_000);
+        assert_eq!(FileHandles::alias(file, FileHandles::near_id(file, 5000)), Some(5000));
     }
 
     #[test]
