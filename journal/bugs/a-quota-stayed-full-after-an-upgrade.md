@@ -8,6 +8,7 @@
 
 The first try did not help: a quota knew only of the orphans that this very process had listed. Its test passed all the same, since it upgraded another node than the remover.
 
-**What is left.** With room in the quota, `quota show` still counts such files for that minute.
+With room in the quota, `quota show` and `df` still counted such files for that minute. So a node that knows of no death now tells its successor who the members were. If all are still there, none is presumed.
+Otherwise the files are really kept, and so are counted, as after a fence. That is so when several nodes are reloaded at once, and in an upgrade from 0.2.0.
 
-**Test.** `deleting_makes_room_though_the_remover_has_just_been_upgraded`
+**Tests.** `deleting_makes_room_though_the_remover_has_just_been_upgraded` and the one after it.

@@ -50,3 +50,15 @@ fn deleting_makes_room_though_the_remover_has_just_been_upgraded() {
     rig.shell("for try in $(seq 30); do head -c 8M /dev/zero > 2/show/new && exit; sleep 0.5; done; false");
     rig.finish();
 }
+
+#[test]
+fn nor_does_a_tree_with_room_go_on_counting_such_a_file() {
+    let rig = rig_with_quota();
+    rig.shell("head -c 8M /dev/zero > 2/show/old");
+    let held = std::fs::File::open(rig.path(2, "show/old")).unwrap();
+    rig.shell("rm 0/show/old");
+    rig.renew(Fault::Upgrade);
+    drop(held);
+    rig.shell("for try in $(seq 60); do (( $(stat -fc %f 2/show) > 2000 )) && exit; sleep 0.5; done; false");
+    rig.finish();
+}

@@ -36,6 +36,9 @@ pub struct Bequest {
     trustees: Vec<NodeId>,
     /// If the node was alone: how many had been admitted to the view by then.
     admissions: Option<u64>,
+    /// The other members, if the node was sparing no files for a dead one.
+    #[serde(default)]
+    calm_among: Option<Vec<NodeId>>,
 }
 
 impl Fs {
@@ -52,7 +55,12 @@ impl Fs {
         patience: Duration,
         handles: impl IntoIterator<Item = (u64, &Handle)>,
     ) -> Result<Option<Bequest>> {
-        let mut bequest = Bequest { estate: self.estate(handles)?, trustees: Vec::new(), admissions: None };
+        let mut bequest = Bequest {
+            estate: self.estate(handles)?,
+            trustees: Vec::new(),
+            admissions: None,
+            calm_among: self.others_if_calm(),
+        };
         let placed = timeout(patience, self.unless_stopped(self.place(&mut bequest))).await.ok().transpose();
         match placed {
             Ok(Some(())) => self.orphans.spared.is_in_transit.set(true),
@@ -83,7 +91,12 @@ impl Fs {
         failpoint("fs.inherit.before_ending_trusts").await;
         let were_kept = self.end_trusts(bequest).await?
             || bequest.admissions.is_some_and(|before| before + 1 == self.cluster.admissions());
-        self.orphans.spared.end_upgrade(self.cluster.me());
+        let has_missed_no_death = bequest
+            .calm_among
+            .as_ref()
+            .zip(self.others_if_calm())
+            .is_some_and(|(before, now)| before.iter().all(|node| now.contains(node)));
+        self.orphans.spared.end_upgrade(self.cluster.me(), has_missed_no_death);
 
         let claims = locked.iter().flat_map(|it| it.claims.iter().map(|(number, _)| (*number, it.file)));
         let is_lost = |(number, file): &(u64, _)| {

@@ -100,10 +100,13 @@ impl Spared {
     }
 
     /// The same after an upgrade.
-    pub(crate) fn end_upgrade(&self, me: NodeId) {
+    pub(crate) fn end_upgrade(&self, me: NodeId, has_missed_no_death: bool) {
         let is_calm = self.deaths.borrow().is_empty();
         self.end_transit(me);
         self.follows_calm_upgrade.set(is_calm);
+        if has_missed_no_death {
+            self.deaths.borrow_mut().clear();
+        }
     }
 
     pub(crate) fn note_death(&self, node: NodeId) {
@@ -139,6 +142,16 @@ impl Allocator {
             false => _ = spared.closed_at.borrow_mut().insert(file, None),
         }
         Ok(was_pinned)
+    }
+
+    /// The other members, unless a node that has died may come back.
+    pub(crate) fn others_if_calm(&self) -> Option<Vec<NodeId>> {
+        self.notice_deaths();
+        let (view, deaths) = (self.cluster.view(), self.orphans.spared.deaths.borrow());
+        let others = view.members.iter().filter(|it| it.node != self.cluster.me());
+        let is_calm = deaths.iter().all(|(_, seen)| seen.elapsed() >= REJOINING_TIME)
+            && others.clone().all(|it| it.standing != Standing::Expired);
+        is_calm.then(|| others.map(|it| it.node).collect())
     }
 
     /// Whether a node that may yet get a successor can have heard of `file`.
