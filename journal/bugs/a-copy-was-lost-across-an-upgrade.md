@@ -12,11 +12,13 @@ The old node drops every page, and its [witnesses](../decisions/witnesses-of-dro
 
 If it has any, it looks at every sleeping thread after that drop (`callers/copiers.rs`). A direct read or a `process_vm_writev` into a mapping is recorded as a loss, even one that has yet to pin a page.
 
-It still misses asynchronous reads, and threads that are running or that it may not trace. To hand the pipes to the successor would cover those, and was not built.
+So is an `O_DIRECT` read that stands in a busy ring of the file's last reader, even one that has ended.
+
+It still misses AIO, a ring's registered files, and threads that are running or that it may not trace. To hand the pipes to the successor would cover those, and was not built.
 
 ## Test
 
-`rejoining::transfers::a_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly`.
+`rejoining::transfers::a_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly`, and `a_rings_direct_read_…` beside it.
 
 ## Cost
 

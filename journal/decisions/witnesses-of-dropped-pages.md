@@ -17,27 +17,32 @@ But a pin makes its page dirty, so a write-back comes before every such drop. Th
 | | **The page is absent, or a fill has replaced it** | Chosen. It needs no clock. |
 | When to let go | Never, and fail past 256 MiB | The trial. 300 MiB of plain stores got `EIO`. |
 | | Past 128 pipes, the oldest of the file that has most | [Idle files kept the room.](../bugs/idle-mappings-crowded-out-the-witnesses.md) |
-| | **Past 32 MiB, those longest without a write-back** | Chosen. Pages in pipes count against their user, and this is half of the default allowance. |
+| | Past 32 MiB, those longest without a write-back | Pages in pipes count against their user, and this is half of the default allowance. A stalled read beside a busy mapping was lost in silence. |
+| | **The same, once a look at all threads has found no copy into them** | Chosen (`witnesses/room.rs`). Write-backs wait for it only past 48 MiB, and for a second. |
+| | When the machine's counts of pins (`nr_foll_pin_acquired`) balance | Not built. One registered buffer keeps them apart for good. |
+| When other nodes hear | By the clock, every 0.3 s | Their `fsync` succeeded for up to a second. |
+| | Their `fsync` asks every opener | Not built. It would wait for silent readers. |
+| | **It asks those who have filled pages for stores** | Chosen (`fs/src/data/lost_copies.rs`). |
 | What to do | Write the changed bytes | Not built. They could undo a later write of the same bytes as the page had before. |
 | | **Record a loss in the file** | Chosen. It is reported as a store that found no space is. |
 
 ## What is left
 
 - The bytes are not saved, and the mapping shows the old ones.
-- A copy goes unnoticed if its pin outlasts 32 MiB of later write-backs or the file's last mapper, and [some that outlast an upgrade](../bugs/a-copy-was-lost-across-an-upgrade.md). So does one into a page that the node could not reach in 3 s.
-- Another node's `fsync` fails only once this one has looked, which it does every 0.3 s. It can take two looks.
+- A copy goes unnoticed if it pins over 32 MiB at once, or outlasts the file's last mapper. So does one that the look misses, if it outlasts 32 MiB of later write-backs or [an upgrade](../bugs/a-copy-was-lost-across-an-upgrade.md), and one into a page that the node could not reach in 3 s.
 - Before Linux 6.16 a page can go before its write-back has arrived, and then has no witness. No such kernel was tried.
 
 ## Cost
 
 The first write-back of a page waits for a call of the node's own, which takes up to 64 pages. That call opens the file, which `inotify` shows. So [a file with a write lease gets no witness](../bugs/a-store-broke-its-own-lease.md).
 Eight such calls run at a time. Without that bound, 400 mapped files once took a busy node to 259 threads.
-Each confirmation and unlock of a mapped file compares its witnesses, up to 32 MiB, and so does the node every 0.3 s. They take up to 64 MiB of memory and 2,050 descriptors. No times were measured.
+Each confirmation and unlock of a mapped file compares its witnesses, up to 32 MiB, and so does the node every 0.3 s. They take up to 96 MiB of memory and 3,100 descriptors.
+Past 32 MiB, each 16 MiB of write-backs cost a read in `/proc` for each of the machine's threads. A file's first fill for stores takes one more lock. An `fsync` of a file that may be open elsewhere asks a keeper, and waits for the nodes that have that lock, even silent ones. No times were measured.
 
 ## Test
 
 `exactness::pins::no_pinned_page_is_lost_quietly_…`, and the tests named `…_is_not_lost_quietly_…` in `exactness::copies` and `exactness::rings`. These were expected failures that demanded the bytes. They now demand the bytes or an error.
-`exactness::lost_copies` shows that plain stores get no error.
+The tests named `a_lost_read_…` there cover the room and other nodes. `exactness::lost_copies` shows that plain stores get no error.
 
 A second reader (a model) checked those five. Their scenes are unchanged. Each fails on a silent loss, and also on an error without a loss.
 None would notice any more that the bytes are still lost: `tests/known-bugs/bytes` shows that.

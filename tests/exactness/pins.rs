@@ -105,22 +105,28 @@ fn a_lost_read_fails_the_close_of_a_reader_that_has_the_lock() {
 
 #[test]
 fn a_lost_read_fails_another_nodes_sync_at_once() {
-    allmend_env::known_race("read-into-a-mapping-was-lost", "it is confirmed", || {
-        let scene = read_into_mapping(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
-        assert!(scene.there.sync_all().is_err(), "it is confirmed");
+    let scene = read_into_mapping(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
+    assert!(scene.there.sync_all().is_err(), "it is confirmed");
+}
+
+#[test]
+fn a_lost_read_fails_another_nodes_sync_at_once_though_the_lock_had_gone_before() {
+    let scene = read_into_mapping(|scene| {
+        read_write(&scene.farm.path(1, "target")).write_all_at(b"far", 2000).unwrap()
     });
+    assert!(scene.there.sync_all().is_err(), "it is confirmed");
 }
 
 #[test]
 fn a_lost_read_is_reported_though_much_else_is_written_back_meanwhile() {
-    allmend_env::known_race("read-into-a-mapping-was-lost", "it is confirmed", || {
-        let mut others = Vec::new();
-        let scene = read_into_mapping(|scene| {
-            drop(Mapping::new(&scene.here, PAGE, false));
-            others.extend(["a", "b", "c"].map(|name| stored_to(&scene.farm, name, 3000)));
-        });
-        assert!(scene.mapping.try_sync().is_err(), "it is confirmed");
+    let mut others = Vec::new();
+    let scene = read_into_mapping(|scene| {
+        drop(Mapping::new(&scene.here, PAGE, false));
+        others.extend(["a", "b", "c"].map(|name| stored_to(&scene.farm, name, 3000)));
+        // The node has made room by then.
+        std::thread::sleep(std::time::Duration::from_secs(1));
     });
+    assert!(scene.mapping.try_sync().is_err(), "it is confirmed");
 }
 
 /// Maps a new file of node 0, and has all its `pages` written back.

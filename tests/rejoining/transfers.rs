@@ -1,7 +1,9 @@
 //! Reads and writes that are under way while a mount changes hands.
 
 use std::fs;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::OpenOptionsExt;
+
+use allmend_torture::calls::{Way, has_readable_io_uring};
 
 use super::rig::Rig;
 
@@ -21,18 +23,30 @@ os.close(fd); say(get('log') == ''.join('%6d' % (it + 1) * 1000 for it in range(
 
 #[test]
 fn a_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly() {
+    read_across_an_upgrade(Way::Pread, 0);
+}
+
+#[test]
+fn a_rings_direct_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly() {
+    if !has_readable_io_uring() {
+        return allmend_env::skipped("a node cannot read the rings of io_uring here");
+    }
+    read_across_an_upgrade(Way::IoUring, libc::O_DIRECT);
+}
+
+fn read_across_an_upgrade(way: Way, flags: i32) {
     let rig = Rig::new(&[]);
     fs::write(rig.path(2, "source"), "pixels").unwrap();
     fs::write(rig.path(0, "target"), [0; 6]).unwrap();
     let target = fs::File::options().read(true).write(true).open(rig.path(0, "target")).unwrap();
-    let (source, mapping) =
-        (fs::File::open(rig.path(2, "source")).unwrap(), crate::common::Mapping::new(&target, 6, true));
-    // SAFETY: it is the mapping, which nothing else uses meanwhile.
-    #[allow(unsafe_code)]
-    let buffer = unsafe { std::slice::from_raw_parts_mut(mapping.address() as usize as *mut u8, 6) };
+    let source = fs::File::options().read(true).custom_flags(flags).open(rig.path(2, "source")).unwrap();
+    let mapping = crate::common::Mapping::new(&target, 6, true);
     rig.node(2).set_failpoints("fuse.read.direct hold");
     std::thread::scope(|scope| {
-        scope.spawn(|| source.read_exact_at(buffer, 0).unwrap());
+        scope.spawn(|| match way {
+            Way::Pread => mapping.read_from(&source, 0, false),
+            _ => mapping.read_asynchronously(way, &source, 0),
+        });
         rig.node(2).wait_for_failpoint("fuse.read.direct");
         rig.upgrade();
         rig.node(2).clear_failpoints();

@@ -29,6 +29,9 @@ impl Protocols {
     /// The first version in which a node that has a file mapped for writing reads it for the others.
     pub const MAPPERS: u16 = 9;
 
+    /// The first in which it looks for lost copies into that mapping when another node syncs the file.
+    pub const LOST_COPIES: u16 = 12;
+
     /// The first in which a node keeps another's advisory locks and pins for that one's successor.
     pub const TRUSTS: u16 = 10;
 

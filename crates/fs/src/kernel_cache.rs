@@ -92,6 +92,11 @@ pub trait KernelCache {
         Box::pin(async {})
     }
 
+    /// Records as lost any copy into a mapping of `file` whose page had been dropped. False if that has failed.
+    fn record_lost_copies(&self, _file: FileId) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { true })
+    }
+
     /// Has the calls under way wait `until` then even if this node dies. False if they have all failed already.
     fn keep_callers(&self, _until: Instant) -> bool {
         true

@@ -167,6 +167,7 @@ impl Fs {
         self.serve_new_owners();
         self.serve_new_users();
         self.serve_writers_of_programs();
+        self.serve_lost_copies();
         self.serve_moves();
         self.serve_freed_files();
         self.serve_held_files();

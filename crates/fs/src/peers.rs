@@ -49,6 +49,9 @@ pub const READ: Channel = Channel(90);
 /// For a file's mapper: which extended attributes has it?
 pub const XATTR_NAMES: Channel = Channel(91);
 
+/// For a node that has had a file mapped for writing: record any copy into it that has been lost. Have you?
+pub const LOST_COPIES: Channel = Channel(243);
+
 /// Which files have you made in this directory, right after this one?
 pub const SERIES: Channel = Channel(180);
 

@@ -374,9 +374,9 @@ pub trait Kernel {
         Box::pin(async { true })
     }
 
-    /// The numbers of the files into whose mappings some sleeping call is copying, with their pages pinned. Reads from this
-    /// mount do not count.
-    fn files_being_copied_into(&self) -> LocalBoxFuture<'static, Option<Vec<u64>>> {
+    /// The mapped bytes into which some sleeping call may be copying, with their pages pinned, or a ring of one of these
+    /// `threads`. Reads from this mount do not count.
+    fn copies_under_way(&self, _threads: Vec<u32>) -> LocalBoxFuture<'static, Option<Vec<FileBytes>>> {
         Box::pin(async { Some(Vec::new()) })
     }
 
@@ -553,6 +553,9 @@ impl WriteCall {
         Self { place, bytes_to_come: 0, whole: None, may_go_on: true, serial: None }
     }
 }
+
+/// The number of a file, and some of its bytes.
+pub type FileBytes = (u64, Range<u64>);
 
 /// Where a write is meant to go. The kernel passes on neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -201,6 +201,7 @@ impl Fs {
 
     /// What `fsync` does: a [`Fs::sync_own`] that also covers what other nodes have written to the file.
     pub async fn fsync(&self, handle: &Handle) -> Result<()> {
+        Box::pin(self.call_for_lost_copies(handle.file())).await?;
         let losses = self.call_for_changes(handle.file()).await?;
         let flushed = self.sync_own(handle).await;
         // Whoever opens a file after a loss and empties it depends on nothing that was lost.

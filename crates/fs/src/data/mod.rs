@@ -12,6 +12,7 @@ mod handle;
 mod holes_for_mappings;
 mod inline;
 mod loss;
+mod lost_copies;
 mod mapper;
 mod mapping;
 mod presence;

@@ -65,6 +65,8 @@ impl Fs {
         if !to_modify {
             return restart_if_void(async || read(&self.shared(handle.file()).await?).await).await;
         }
+        // See `lost_copies`.
+        Box::pin(self.register_if_writing(handle.file())).await;
         let mut announced = 0;
         loop {
             let locked = self.exclusive_contents(handle.file()).await?;

@@ -7,7 +7,7 @@
 //! had it, and before it goes, the writer's node pins the file's [`Lock::Presence`]. A starter asks only the nodes that
 //! have that pin. If there is no writer, none can come while the starter keeps its lock.
 //!
-//! Only the writers of programs register. So whoever gives a file its first execute bit has those that it has do so first.
+//! Only the writers of programs register, and those who may store to a mapping. So whoever gives a file its first execute bit has those that it has do so first.
 //! A program can outlive its last execute bit. So the loss of that leaves [`Flag::WasProgram`], until a writer finds no runner.
 
 use std::time::Duration;
@@ -108,7 +108,7 @@ impl Fs {
         }
     }
 
-    /// Must come before the exclusive lock of a `program` goes.
+    /// Must come before the exclusive lock of a `program` goes, and before a page of any file is filled for stores.
     pub(crate) async fn register_if_writing(&self, program: FileId) {
         let is_due = || {
             self.is_being_written(program)

@@ -7,7 +7,9 @@
 //! **A witness that has left its file, and differs from its last write-back, has taken bytes that the file will never get.**
 //! No plain store can cause that: it makes its page dirty, and cannot reach one that has been dropped.
 //!
-//! Nothing says when a pin has ended. So witnesses stay until the file's last mapper has gone, or until later ones need the room.
+//! Nothing says when a pin has ended. So witnesses stay until the file's last mapper has gone, or until later ones need the `room`.
+
+mod room;
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -20,14 +22,12 @@ use futures::FutureExt;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tokio::sync::Mutex;
 
+pub(super) use self::room::Copiers;
 use super::Cache;
 use super::inodes::{File, Inode};
 use super::pages::{PATIENCE, WHOLE_FILE};
 use crate::kernel::{HELD_PAGES_MAX, HeldPages, Holding};
 use crate::protocol::abi::NodeId;
-
-/// For all files: 32 MiB of small pages, which is half of what a user may have in pipes (`fs.pipe-user-pages-soft`).
-const ROOM_PAGES: usize = 8192;
 
 /// A shelf takes two descriptors, and so counts for at least this many pages.
 const SHELF_PAGES_MIN: usize = 8;
@@ -216,17 +216,9 @@ impl Witnesses {
         self.shelves.borrow().iter().map(Shelf::room_pages).sum()
     }
 
-    /// The shelf that has gone longest without a write-back: since when, and its index.
-    fn stalest(&self) -> Option<(Option<Instant>, usize)> {
-        self.shelves.borrow().iter().map(Shelf::written_at).zip(0..).min()
-    }
-
-    /// Lets the pages of that shelf go, but keeps what they have shown so far.
-    fn retire_stalest(&self) {
-        let Some(shelf) = self.stalest().and_then(|(_, index)| self.shelves.borrow_mut().remove(index))
-        else {
-            return;
-        };
+    /// Lets the pages of a shelf go, but keeps what they have shown so far.
+    fn retire(&self, index: usize) {
+        let shelf = self.shelves.borrow_mut().remove(index).expect("it has just been chosen");
         self.retired.borrow_mut().extend(self.differing_on(&shelf));
         let mut current = self.current.borrow_mut();
         for (witness, _) in shelf.witnesses {
@@ -307,7 +299,7 @@ impl Cache {
                     drop(self.kernel.send_dirty_pages_of(inode, bytes.end..u64::MAX, false));
                 }
                 all.shelve(taken, holding);
-                self.make_room_beside(file);
+                self.make_room_beside(file).await;
             }
             // The write-backs must go on. Their pages have no witness until they are written back again.
             _ => all.wanted.borrow_mut().clear(),
@@ -330,21 +322,6 @@ impl Cache {
             spawn(self.kernel.hold_pages(inode, pages, only_user).inspect(|_| drop(turn))).await
         };
         timeout(REACH_MAX, hold).await.ok().flatten()
-    }
-
-    /// A file with over half of the room makes way, so that a large one takes none from the others. Otherwise the stalest does.
-    fn make_room_beside(&self, file: &Rc<File>) {
-        let room = |file: &Rc<File>| file.pages().witnesses.room_pages();
-        let mut files = Vec::from_iter(self.witnessed.borrow().iter().filter_map(Weak::upgrade));
-        files.retain(|other| room(other) > 0 && !Rc::ptr_eq(other, file));
-        files.push(file.clone());
-        while files.iter().map(room).sum::<usize>() > ROOM_PAGES {
-            let stalest =
-                || files.iter().filter(|it| room(it) > 0).min_by_key(|it| it.pages().witnesses.stalest());
-            let large = files.iter().find(|it| room(it) > ROOM_PAGES / 2);
-            large.or_else(stalest).expect("some take room").pages().witnesses.retire_stalest();
-        }
-        self.witnessed.replace(files.iter().map(Rc::downgrade).collect());
     }
 
     /// Notes that a `READ` has arrived for new pages at `bytes`.

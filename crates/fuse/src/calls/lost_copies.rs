@@ -3,12 +3,20 @@
 use std::rc::Rc;
 
 use allmend_env::{now, spawn};
+use allmend_format::FileId;
 use allmend_fs::Error;
+use futures::future::LocalBoxFuture;
 use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::{Adapter, errno};
-use crate::cache::inodes::File;
+use crate::cache::Recorder;
+
+impl Recorder for Adapter {
+    fn record_lost_copies_in(self: Rc<Self>, file: FileId) -> LocalBoxFuture<'static, bool> {
+        Box::pin(spawn(async move { self.hear_witnesses(file, true).await.is_ok() }))
+    }
+}
 
 impl Adapter {
     /// Records any such loss, so that it is reported as that of a store would be. Returns whether there was one.
@@ -50,9 +58,9 @@ impl Adapter {
     /// For a node that has dropped its pages for a successor, which gets no witnesses. A copy still under way counts as lost.
     pub(super) async fn record_last_lost_copies(&self) -> Result<(), Errno> {
         if !self.witnessed_files().is_empty() {
-            let pinned = self.cache.kernel.files_being_copied_into().await;
+            let pinned = self.cache.copies_under_way().await;
             for open in self.witnessed_files() {
-                if pinned.as_ref().is_none_or(|all| all.contains(&open.file().id.block().0)) {
+                if pinned.as_ref().is_none_or(|all| all.iter().any(|it| it.0 == open.file().id.block().0)) {
                     self.record_lost_copy(&open).await?;
                 }
             }
@@ -60,26 +68,26 @@ impl Adapter {
         self.expect_no_lost_copies().await
     }
 
-    /// Starts to look at every file, so that an `fsync` on another node fails too.
+    /// Starts to look at every file, so that a loss is on the disk even if nobody asks.
     pub(super) fn look_for_lost_copies(&self) {
         for open in self.witnessed_files() {
             if open.file().pages().witnesses.hearing.try_lock().is_ok() {
-                self.start_hearing(open.file().clone());
+                let (this, file) = (self.this.upgrade().expect("it is in use"), open.file().id);
+                // Only a node that has stopped cannot record it, and that confirms nothing.
+                spawn(async move { this.hear_witnesses(file, false).await });
             }
         }
     }
 
     /// A descriptor is kept only if there may be a loss to record through it.
-    fn start_hearing(&self, file: Rc<File>) {
-        let this = self.this.upgrade().expect("it is in use");
-        spawn(async move {
-            if file.pages().witnesses.any_is_found_to_differ().await
-                && let Some(open) = this.witnessed_files().iter().find(|it| it.file().id == file.id)
-            {
-                // Only a node that has stopped cannot record it, and that confirms nothing.
-                _ = this.record_lost_copies(open, false).await;
-            }
-        });
+    async fn hear_witnesses(&self, id: FileId, is_thorough: bool) -> Result<(), Errno> {
+        if let Some(file) = self.cache.file(id)
+            && file.pages().witnesses.any_is_found_to_differ().await
+            && let Some(open) = self.witnessed_files().iter().find(|it| it.file().id == id)
+        {
+            self.record_lost_copies(open, is_thorough).await?;
+        }
+        Ok(())
     }
 
     /// Must come before the release of `open`. After that of a file's last mapper, no page is written back any more.

@@ -12,7 +12,7 @@ use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open}
 
 use crate::callers::syscall::{Memory, hex, maps};
 
-const RING_NAME: &str = "anon_inode:[io_uring]";
+pub(super) const RING_NAME: &str = "anon_inode:[io_uring]";
 /// `IORING_OFF_SQES`.
 const ENTRIES_OFFSET: u64 = 0x1000_0000;
 /// The size of an `iocb`, and of a ring's entry. A ring with entries of twice that shows some that make no sense.

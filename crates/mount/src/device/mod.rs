@@ -487,9 +487,12 @@ impl Kernel for Device {
         self.own_calls.wake_futexes(inode, offsets).boxed_local()
     }
 
-    fn files_being_copied_into(&self) -> LocalBoxFuture<'static, Option<Vec<u64>>> {
+    fn copies_under_way(
+        &self,
+        threads: Vec<u32>,
+    ) -> LocalBoxFuture<'static, Option<Vec<allmend_fuse::FileBytes>>> {
         let connection = self.connection;
-        spawn_blocking(move || crate::callers::copiers::files_being_copied_into(connection))
+        spawn_blocking(move || crate::callers::copiers::copies_under_way(connection, &threads))
             .map(Result::ok)
             .boxed_local()
     }

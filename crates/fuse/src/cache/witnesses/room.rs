@@ -1,0 +1,119 @@
+//! Choosing the witnesses that make room for others.
+//!
+//! A pin that begins after a page's last write-back brings another. So a witness is needless once a look at the machine's
+//! threads, begun after that write-back, has found no copy into its page. The others go last.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+use std::time::Duration;
+
+use allmend_env::{Instant, now, sleep, spawn};
+
+use super::Shelf;
+use crate::cache::Cache;
+use crate::cache::inodes::File;
+use crate::cache::pages::PATIENCE;
+use crate::kernel::FileBytes;
+
+/// For all files: 32 MiB of small pages, which is half of what a user may have in pipes (`fs.pipe-user-pages-soft`).
+const ROOM_PAGES: usize = 8192;
+
+/// The same while a look is under way.
+const CROWDED_PAGES: usize = ROOM_PAGES * 3 / 2;
+
+/// How long write-backs wait for one look when even that is full. It can meet an `mmap` that is waiting for them.
+const LOOK_MAX: Duration = Duration::from_secs(1);
+
+/// What is known of the copies under way.
+#[derive(Default)]
+pub struct Copiers {
+    /// When the last look began that has ended, and what it has found.
+    as_of: Cell<Instant>,
+    targets: RefCell<Vec<FileBytes>>,
+    looking_since: Cell<Option<Instant>>,
+}
+
+impl Copiers {
+    fn aim_at(&self, file: &File, shelf: &Shelf) -> bool {
+        let targets = self.targets.borrow();
+        targets.iter().filter(|(ino, _)| *ino == file.id.block().0).any(|(_, bytes)| {
+            shelf.witnesses.iter().any(|(it, _)| it.bytes.start < bytes.end && bytes.start < it.bytes.end)
+        })
+    }
+}
+
+impl Cache {
+    /// Must follow each new shelf of `file`.
+    pub(super) async fn make_room_beside(&self, file: &Rc<File>) {
+        let mut files = self.witnessed_files();
+        files.retain(|other| !Rc::ptr_eq(other, file));
+        self.witnessed.replace(files.iter().chain([file]).map(Rc::downgrade).collect());
+        self.retire_needless();
+        let is_looking = || self.copiers.looking_since.get().is_some_and(|it| it.elapsed() < LOOK_MAX);
+        while is_looking() && room_of(&self.witnessed_files()) > CROWDED_PAGES {
+            sleep(PATIENCE / 10).await;
+        }
+        self.retire_down_to(CROWDED_PAGES, Instant::MAX);
+    }
+
+    /// Starts another look, if the last does not free enough.
+    fn retire_needless(&self) {
+        if self.retire_down_to(ROOM_PAGES, self.copiers.as_of.get())
+            || self.copiers.looking_since.get().is_some()
+        {
+            return;
+        }
+        let (cache, began) = (self.this.upgrade().expect("it is in use"), now());
+        self.copiers.looking_since.set(Some(began));
+        spawn(async move {
+            let found = cache.copies_under_way().await;
+            cache.copiers.looking_since.take();
+            if let Some(targets) = found {
+                cache.copiers.targets.replace(targets);
+                cache.copiers.as_of.set(began);
+                cache.retire_needless();
+            }
+        });
+    }
+
+    /// False if it would take a shelf that has had a write-back since `cleared_at`. A file with over half of the room makes
+    /// way first, so that a large one takes none from the others.
+    fn retire_down_to(&self, pages: usize, cleared_at: Instant) -> bool {
+        let files = self.witnessed_files();
+        let first_of = |(number, file): (usize, &Rc<File>)| {
+            let witnesses = &file.pages().witnesses;
+            let is_small = witnesses.room_pages() <= ROOM_PAGES / 2;
+            let rank = |(index, shelf): (usize, &Shelf)| {
+                (self.copiers.aim_at(file, shelf), is_small, shelf.written_at(), number, index)
+            };
+            witnesses.shelves.borrow().iter().enumerate().map(rank).min()
+        };
+        while room_of(&files) > pages {
+            let (.., written_at, file, shelf) =
+                files.iter().enumerate().filter_map(first_of).min().expect("some take room");
+            if written_at >= Some(cleared_at) {
+                return false;
+            }
+            files[file].pages().witnesses.retire(shelf);
+        }
+        true
+    }
+
+    /// See [`Kernel::copies_under_way`](crate::Kernel::copies_under_way).
+    pub async fn copies_under_way(&self) -> Option<Vec<FileBytes>> {
+        let mut mappers =
+            Vec::from_iter(self.witnessed_files().iter().filter_map(|it| it.pages().readers.last.get()));
+        mappers.sort_unstable();
+        mappers.dedup();
+        self.kernel.copies_under_way(mappers).await
+    }
+
+    fn witnessed_files(&self) -> Vec<Rc<File>> {
+        let all = self.witnessed.borrow();
+        all.iter().filter_map(Weak::upgrade).filter(|it| !it.pages().witnesses.is_empty()).collect()
+    }
+}
+
+fn room_of(files: &[Rc<File>]) -> usize {
+    files.iter().map(|file| file.pages().witnesses.room_pages()).sum()
+}
