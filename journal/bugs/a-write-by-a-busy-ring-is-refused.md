@@ -15,6 +15,9 @@ A write at any size that the kernel has had since the last write [may be an appe
 
 An append goes by the size at the time of its call. So a write is plain if the kernel's size was past its offset before its descriptor was opened, or a second before its request came.
 
+A review saw that the second was no proof: an append whose buffer took longer to fault in overwrote another node's. But an append keeps the inode's lock from its look at the size until its reply.
+So the node must also have had that lock since it raised the size (`listen_for_late_appends`).
+
 ## Why there is no fix
 
 For the rest. `generic_write_checks_count` puts `i_size` in place of an append's offset, the request has no flag for it, and the entry is gone. To take such a write
@@ -22,8 +25,8 @@ for a plain one would let an append overwrite another node's in silence.
 
 ## Test
 
-`exactness::appends::a_busy_io_uring_can_overwrite_what_another_node_has_added_before`. For the rest, `…_what_another_node_is_adding` there.
+`exactness::appends::a_busy_io_uring_can_overwrite_what_another_node_has_added_before`, and `an_append_by_a_busy_io_uring_overwrites_nothing_however_late_it_comes`. For the rest, `…_what_another_node_is_adding` there.
 
 ## Cost
 
-An append by flag whose entry has been reused, and whose request is [over a second late](a-thread-that-runs-late-undoes-news.md), is taken for a plain write.
+Up to four notifications a second for a file that is open for writing and grows elsewhere. [Linux 6.19](a-seek-found-the-hidden-end.md) probably takes no lock for them, so only the second counts there.

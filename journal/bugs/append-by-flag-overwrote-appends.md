@@ -18,6 +18,9 @@ A write at a size that the kernel has had since the last write goes ahead only i
 A ring holds old entries too, and may have reused the one in question. So a write is moved only if an append there has its very bytes, and no plain write at that offset has.
 If that does not settle it, the write may fill a hole, and otherwise fails with `EIO` and a log line.
 
+The same goes for a caller that may not be traced, if its request has come before its kernel heard of the growth. Such a write has raced the other node's, so no program that takes turns meets the error.
+A descriptor that is writing the file from its start is exempt, or two jobs could not save one file at once.
+
 ## Why there is no fix
 
 For the rest. `generic_write_checks` puts `i_size` in place of the offset, and `fuse_write_flags` adds only `O_DSYNC` and `O_SYNC` to the descriptor's flags. No request comes before that.
@@ -26,7 +29,7 @@ Only an error is right in both, and that would fail two jobs that save one file 
 
 ## Test
 
-The tests of `exactness::appends` that append by flag, by AIO and by io_uring. For the rest, `an_append_by_flag_goes_behind_another_nodes_append_though_its_caller_cannot_be_traced` there.
+The tests of `exactness::appends` that append by flag, by AIO and by io_uring, and `an_untraced_append_by_flag_overwrites_nothing_in_a_log_and_plain_writes_go_on`. For the rest, `an_append_by_flag_goes_behind_another_nodes_append_though_its_caller_cannot_be_traced` there.
 
 ## Cost
 

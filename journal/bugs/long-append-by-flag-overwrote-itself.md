@@ -14,14 +14,14 @@ The kernel does not pass `RWF_NOAPPEND` on either.
 
 ## Fix
 
-The offset after a write that may have been an append counts as such a size. A write through `O_APPEND` has its caller's system call read, unless it is at the kernel's size.
+The offset after a write that may have been an append counts as such a size. A write through `O_APPEND` has its caller's system call read, unless it is at the true end. At first the kernel's size was enough, and a review saw that an overtaken `RWF_NOAPPEND` then moved.
 
-Left: the callers whose flags cannot be read, and an `RWF_NOAPPEND` at the very end of the file that another node's append overtakes.
+Left: the callers whose flags cannot be read.
 
 ## Test
 
-`a_long_append_by_flag_does_not_overwrite_itself_or_another_nodes_append` and `a_write_that_asks_not_to_append_goes_to_its_offset`, in `exactness::appends`.
+`a_long_append_by_flag_does_not_overwrite_itself_or_another_nodes_append` and the two named `a_write_that_asks_not_to_append_…`, in `exactness::appends`.
 
 ## Cost
 
-An append that overlaps a change of size on another node looks into `/proc`.
+An append that overlaps a change of size on another node looks into `/proc`. Later ones through its descriptor read one file there.

@@ -544,13 +544,104 @@ fn a_killed_node_leaves_no_half_of_an_append_of_many_segments() {
 #[test]
 fn an_append_by_flag_goes_behind_another_nodes_append_though_its_caller_cannot_be_traced() {
     known_bug("append-by-flag-overwrote-appends", "the log", || {
-        let farm = Farm::new(0);
-        farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
-        farm.mount(1);
+        let farm = farm_whose_first_node_cannot_trace();
         let log = File::create(farm.path(0, "log")).unwrap();
         append_during(&farm, "fuse.write.begin", b"a", || append_by_flag(&log, b"b"));
         assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"ab", "the log");
     });
+}
+
+fn farm_whose_first_node_cannot_trace() -> Farm {
+    let farm = Farm::new(0);
+    farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
+    farm.mount(1);
+    farm
+}
+
+#[test]
+fn an_untraced_append_by_flag_overwrites_nothing_in_a_log_and_plain_writes_go_on() {
+    let farm = farm_whose_first_node_cannot_trace();
+    fs::write(farm.path(0, "log"), "a").unwrap();
+    let (log, mut outcome) = (read_write(&farm.path(0, "log")), Ok(0));
+    let contents = || fs::read_to_string(farm.path(1, "log")).unwrap();
+    append_during(&farm, "fuse.write.begin", b"b", || {
+        outcome = pwritev2(&log, &[IoSlice::new(b"c")], 0, ReadWriteFlags::APPEND)
+    });
+    let found = (outcome, contents());
+    assert!([(Err(Errno::IO), "ab".into()), (Ok(1), "abc".into())].contains(&found), "{found:?}");
+    log.write_all_at(b"de", 1).unwrap();
+    assert_eq!(contents(), "ade");
+    let mut save = File::create(farm.path(0, "log")).unwrap();
+    for part in [b"f", b"g"] {
+        append_during(&farm, "fuse.write.begin", b"x", || save.write_all(part).unwrap());
+    }
+    assert_eq!(contents(), "fg");
+    drop((log, save));
+    farm.finish();
+}
+
+#[test]
+fn an_untraced_write_from_a_bad_address_cuts_nothing_off() {
+    let farm = farm_whose_first_node_cannot_trace();
+    fs::write(farm.path(0, "log"), "a").unwrap();
+    let log = File::options().write(true).custom_flags(libc::O_DIRECT).open(farm.path(0, "log")).unwrap();
+    append_during(&farm, "fuse.setattr.begin", b"b", || {
+        assert_eq!(write_by_aio(&log, None, 1 << 30), Err(Errno::FAULT))
+    });
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"ab");
+    log.set_len(1).unwrap();
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"a");
+    drop(log);
+    farm.finish();
+}
+
+#[test]
+fn a_write_that_asks_not_to_append_stays_at_an_end_that_another_node_moves() {
+    if !allmend_torture::calls::has_linux([6, 9]) {
+        return skipped("this kernel has no RWF_NOAPPEND");
+    }
+    let farm = Farm::new(2);
+    let log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
+    let flags = ReadWriteFlags::from_bits_retain(libc::RWF_NOAPPEND as u32);
+    farm.node(0).set_failpoints("fs.growth.heard hold");
+    std::thread::scope(|scope| {
+        scope.spawn(|| append(&farm.path(1, "log"), b"ab"));
+        farm.node(0).wait_for_failpoint("fs.growth.heard");
+        let outcome = pwritev2(&log, &[IoSlice::new(b"c")], 0, flags);
+        farm.node(0).clear_failpoints();
+        assert_eq!(outcome, Ok(1));
+    });
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"cb");
+    drop(log);
+    farm.finish();
+}
+
+/// The kernel has picked the offset by the time that it waits for the buffer.
+#[test]
+fn an_append_by_a_busy_io_uring_overwrites_nothing_however_late_it_comes() {
+    if !has_readable_io_uring() {
+        return skipped("a node cannot read the rings of io_uring here");
+    }
+    let farm = Farm::new(2);
+    fs::write(farm.path(1, "source"), "b").unwrap();
+    let far = Mapping::new(&File::open(farm.path(1, "source")).unwrap(), 1, false);
+    // SAFETY: only the kernel reads it, and the mapping outlives the call.
+    #[allow(unsafe_code)]
+    let bytes = unsafe { std::slice::from_raw_parts(far.address(), 1) };
+    let log = File::create(farm.path(0, "log")).unwrap();
+    let outcome = hold(
+        &farm.node(1),
+        "fuse.read.begin",
+        || append_by_a_busy_io_uring(&log, bytes),
+        || {
+            append(&farm.path(1, "log"), b"a");
+            std::thread::sleep(std::time::Duration::from_millis(1500));
+        },
+    );
+    let found = (outcome, fs::read_to_string(farm.path(1, "log")).unwrap());
+    assert!([(Err(Errno::IO), "a".into()), (Ok(1), "ab".into())].contains(&found), "{found:?}");
+    drop((log, far));
+    farm.finish();
 }
 
 /// The last segment becomes unreadable once the node has read the whole call, so the kernel sends no more of it.

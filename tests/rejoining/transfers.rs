@@ -1,7 +1,7 @@
 //! Reads and writes that are under way while a mount changes hands.
 
 use std::fs;
-use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use allmend_torture::calls::{Way, has_readable_io_uring};
 
@@ -41,10 +41,13 @@ fn read_across_an_upgrade(way: Way, flags: i32) {
     let target = fs::File::options().read(true).write(true).open(rig.path(0, "target")).unwrap();
     let source = fs::File::options().read(true).custom_flags(flags).open(rig.path(2, "source")).unwrap();
     let mapping = crate::common::Mapping::new(&target, 6, true);
+    // SAFETY: it is the mapping, which nothing else uses meanwhile.
+    #[allow(unsafe_code)]
+    let buffer = unsafe { std::slice::from_raw_parts_mut(mapping.address() as usize as *mut u8, 6) };
     rig.node(2).set_failpoints("fuse.read.direct hold");
     std::thread::scope(|scope| {
         scope.spawn(|| match way {
-            Way::Pread => mapping.read_from(&source, 0, false),
+            Way::Pread => source.read_exact_at(buffer, 0).unwrap(),
             _ => mapping.read_asynchronously(way, &source, 0),
         });
         rig.node(2).wait_for_failpoint("fuse.read.direct");

@@ -185,7 +185,12 @@ pub trait Kernel {
         Box::pin(async move { WriteCall::at(place) })
     }
 
-    /// False if a glance shows that this request is all of its call.
+    /// Whether the node may not read the system call of `thread`.
+    fn hides_call(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
+    /// False if a glance shows that this request is all of a plain `write` or `pwrite`.
     fn may_be_a_piece(&self, _write: &Write) -> bool {
         false
     }

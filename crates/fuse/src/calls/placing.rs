@@ -14,6 +14,7 @@ use super::handles::OpenFile;
 use super::{Adapter, errno};
 use crate::cache::inodes::Inode;
 use crate::cache::pieces::{Append, Ended, PIECES_MAX};
+use crate::cache::size::Found;
 use crate::kernel::{Place, Write, WriteCall};
 use crate::protocol::abi::TRANSFER_BYTES_MAX;
 
@@ -43,14 +44,14 @@ impl OpenFile {
 }
 
 impl Adapter {
-    /// Puts a write in its place. Returns whether that may have been another than its offset. One that `is_inside` the
-    /// file, as its kernel knew that, is above doubt.
+    /// Puts a write in its place. Returns whether that may have been another than its offset. `found` compares the size
+    /// that its call has found with that offset.
     pub(super) async fn put(
         &self,
         inode: &Inode,
         open: &OpenFile,
         write: &Write,
-        is_inside: bool,
+        found: Found,
         sender: &dyn Caller,
     ) -> Result<bool, Errno> {
         let (writing, kernel, offset) =
@@ -85,6 +86,13 @@ impl Adapter {
         open.last_call.set(serial);
         let mut at = match () {
             () if planted(Bug::AppendAtOldEnd) => WriteAt::Offset(offset),
+            // It may have `RWF_NOAPPEND`, which matters only if the end is elsewhere.
+            () if write.is_appender
+                && call.is_none()
+                && (!open.is_shared.get() || kernel.may_be_a_piece(write)) =>
+            {
+                WriteAt::EndAt(offset)
+            }
             () if write.is_appender && call.as_ref().is_none_or(|it| it.place != Place::Offset) => {
                 WriteAt::End
             }
@@ -104,8 +112,19 @@ impl Adapter {
                 call = Some(kernel.write_call(write.clone(), true).await);
             }
             at = match call.as_ref().map(|it| it.place) {
-                Some(Place::End) => WriteAt::End,
-                Some(Place::Doubtful) if !is_inside => Box::pin(self.unless_overwriting(open, write)).await?,
+                Some(Place::Offset) => WriteAt::Offset(offset),
+                place if write.is_appender || place == Some(Place::End) => WriteAt::End,
+                Some(Place::Doubtful) if found != Found::More => {
+                    Box::pin(self.unless_overwriting(open, write)).await?
+                }
+                // Two jobs that save one file at once must both succeed.
+                Some(Place::Unknown)
+                    if found == Found::MayBeCurrent
+                        && !open.rereads.written.leads_from_start_to(offset)
+                        && self.cache.is_call_hidden(write.thread).await =>
+                {
+                    Box::pin(self.unless_overwriting(open, write)).await?
+                }
                 _ => WriteAt::Offset(offset),
             };
         }
@@ -239,7 +258,7 @@ impl Adapter {
         let there = self.fs.read(&open.handle, write.offset, write.data.len()).await.map_err(errno)?;
         if there.iter().any(|byte| *byte != 0) {
             tracing::warn!(
-                "an asynchronous write to inode {} fails, since it may be an append that another node's has overtaken",
+                "a write to inode {} fails, since it may be an append that another node's has overtaken",
                 open.handle.file()
             );
             return Err(Errno::IO);

@@ -35,6 +35,10 @@ impl Run {
         self.is_by_position.update(|was| by == By::Position || was && !is_new && by == By::Ring);
     }
 
+    pub fn leads_from_start_to(&self, offset: u64) -> bool {
+        offset == 0 || (self.start.get(), self.end.get()) == (0, offset)
+    }
+
     fn has_left_position_at(&self, offset: u64) -> bool {
         self.is_by_position.get() && self.contains(offset)
     }

@@ -207,7 +207,7 @@ impl Adapter {
             return self.cache.write_backs.count(write_back).await.and(written);
         }
 
-        let is_inside = inode.size.has_long_passed(offset, open.opened_at.get());
+        let found = inode.size.compare_found(offset, open.opened_at.get());
         failpoint("fuse.write.begin").await;
         let has = |flag| file_flags as libc::c_int & flag != 0;
         let (thread, mut sender) = (request.header.thread, self.sender(request));
@@ -241,7 +241,7 @@ impl Adapter {
             let first_page = offset - offset % self.cache.kernel.page_bytes();
             Box::pin(self.cache.clear_strays(file, first_page, thread)).await;
         }
-        let may_be_append = self.put(inode, &open, &write, is_inside, &sender).await?;
+        let may_be_append = self.put(inode, &open, &write, found, &sender).await?;
         open.rereads.written.note(offset, size.into(), by);
         failpoint("fuse.write.before_reply").await;
         if has(libc::O_DSYNC)

@@ -252,6 +252,12 @@ impl Kernel for Device {
         look.map(|call| call.unwrap_or(WriteCall::at(Place::Doubtful))).boxed_local()
     }
 
+    fn hides_call(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        spawn_blocking(move || procfs::read(thread, "syscall").is_none())
+            .map(|it| it.unwrap_or(true))
+            .boxed_local()
+    }
+
     fn may_be_a_piece(&self, write: &Write) -> bool {
         !self.glances.is_writing(write.thread, write.data.len())
     }
