@@ -17,3 +17,8 @@ Every node that is upgraded takes trustees. Those do not go before its successor
 ## Test
 
 `a_node_keeps_its_locks_if_an_idle_one_is_upgraded_just_before_it`.
+
+## A trustee took itself for alone
+
+Found by the simulator, when a change to `mkfs` shifted the timing of `all_nodes_can_be_upgraded_at_once`. Of two nodes, the second was still looking for a trustee when the first left. It counted itself alone, then waited
+for the first one's successor, and its own took that for a stranger. A node that holds a trust now goes on looking.

@@ -148,8 +148,10 @@ impl Fs {
     async fn find_trustees(&self, bequest: &mut Bequest) -> Result<bool> {
         let (view, Estate { open, locked, .. }) = (self.cluster.view(), &bequest.estate);
         if view.members.len() == 1 {
-            bequest.admissions = Some(self.cluster.admissions());
-            return Ok(true);
+            // The successor of a node whose locks it holds would come in between.
+            let is_alone = self.advisory.trusts.is_empty();
+            bequest.admissions = is_alone.then(|| self.cluster.admissions());
+            return Ok(is_alone);
         }
         let others = || view.members.iter().filter(|member| member.node != self.cluster.me());
         let mut candidates = Vec::from_iter(view.active().filter(|node| *node != self.cluster.me()));

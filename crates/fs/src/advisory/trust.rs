@@ -98,8 +98,12 @@ impl Trusts {
         self.held.borrow().values().any(|trust| trust.running.borrow().contains(&file))
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.held.borrow().is_empty()
+    }
+
     pub async fn outlast(&self) {
-        while !self.held.borrow().is_empty() {
+        while !self.is_empty() {
             sleep(POLL).await;
         }
     }
