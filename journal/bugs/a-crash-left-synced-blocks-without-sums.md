@@ -14,13 +14,25 @@ Files older than the feature are read twice until a scrub. Rates were not measur
 **Tests:** `a_database_waits_for_one_more_commit_and_has_a_sum_for_all_that_it_has_synced`, `a_crash_leaves_the_blocks_around_an_overwrite_their_sums`,
 `nor_is_it_returned_or_stored_where_a_block_has_no_sum` and `damage_after_a_crash.py`.
 
-## What is left
+## The block that was being overwritten
 
-A block whose overwrite was under way at the crash has no sum until a scrub. `and_one_to_the_block_whose_overwrite_it_has_cut_short` is expected to fail.
+That still had no sum after the crash. Nor had one that was damaged before, and whose overwrite never began, or the edge of an unfinished hole.
 
-| Idea | Why it was not built |
+| Idea | Verdict |
 |---|---|
 | Commit the new sum beside the old one | A disk writes only sectors whole, so a sound block may be any of 256 mixes. Two sums would fail 254 of them, with the confirmed bytes in each. |
-| The old and new sum of each sector | That is exact, and takes 64 bytes a block in a new kind of item, so a feature flag and room in the tree that a full volume lacks. |
+| The old sum, and one for each new sector | It needs no read, but a damaged sector would pass for an old one. |
 | Have the recovery sum those blocks | It shortens the time, but still takes on trust what it finds. |
-| Redirect overwrites to new blocks | It breaks `fallocate`'s promise. |
+| Redirect overwrites to new blocks | It breaks `fallocate`'s promise, and fragments databases. |
+| **The old and new hash of each sector** | Built, as a *mix* of 37 bytes (`format/src/mixes.rs`), under the feature `strong-sums`. |
+
+A mix made from a block that has only a mix needs a flush first, since what was read may not be durable. So does a truncate within one. A first version checked no mix at all if none of the blocks read had a sum.
+
+**Cost.** An overwrite reads its blocks first, in the writer's time if it is a stream, and commits 0.9% of their size. Rates were not measured.
+
+**Tests:** `and_one_to_the_block_whose_overwrite_it_has_cut_short`, and the three after it.
+
+## What is left
+
+Sums and mixes take only space that is left over, since a write must not fail for them. A full volume may so lack them. A write-back whose sums take several transactions may be cut short between them.
+A repair that rebuilds a file's tree drops its mixes.

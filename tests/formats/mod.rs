@@ -14,6 +14,7 @@
 //! | `format-2-quotas` | `quotas`, and one on `shots` whose counters are in the journals; the flags of `racks` and `early-fences` |
 //! | `format-2-quotas-half-repaired` | those with the mark of an unfinished repair |
 //! | `format-2-checksums` | `checksums` in roots and in leaves, some of them unknown, and a file whose data fails one |
+//! | `format-2-strong-checksums` | `strong-sums`, and a damaged block whose overwrite a crash has cut short; `table-copy` |
 //! | `format-2-trash` | `trash`, and one on `attic` that has a tree, and a name of a file that has another |
 //! | `format-2-trash-half-repaired` | those with the mark of an unfinished repair |
 //! | `format-2-flags` | `file-flags`, and files that have each |
@@ -405,8 +406,10 @@ fn freeze_a_volume_with_damaged_data() {
     let nodes = [0, 1].map(|node| farm.mount(node));
     farm.shell(POPULATE);
     farm.shell("truncate -s 5000000 0/large; sync 0 1");
-    let overwritten = File::options().write(true).open(farm.path(0, "large")).unwrap();
-    overwritten.write_all_at(b"its sum is unknown", 1 << 20).and_then(|()| overwritten.sync_all()).unwrap();
+    let overwritten = File::options().write(true).open(farm.path(0, "damaged")).unwrap();
+    farm.node(0).set_failpoints("fs.write_back.before_data hold");
+    overwritten.write_all_at(&[7; 3 * BLOCK_BYTES], (DAMAGED_BLOCK - 1) * BLOCK_BYTES as u64).unwrap();
+    farm.node(0).wait_for_failpoint("fs.write_back.before_data");
     nodes.iter().for_each(|node| node.kill());
     drop(overwritten);
     farm.shell(&format!("qemu-img convert -O raw {} ../raw", lun(&farm)));

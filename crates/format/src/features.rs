@@ -59,6 +59,8 @@ pub enum Feature {
     Checksums,
     /// A quota may ask for a [trash](crate::trash), in which every node then keeps what it removes from that tree.
     Trash,
+    /// A checksum of data may be an XXH3, and a block that is being overwritten may have a [mix](crate::mixes).
+    StrongSums,
 }
 
 /// What there is to know of a [`Feature`].
@@ -87,6 +89,7 @@ impl Feature {
         Self::Quotas,
         Self::Checksums,
         Self::Trash,
+        Self::StrongSums,
     ];
 
     /// Its name, its gain and its numbers.
@@ -95,6 +98,12 @@ impl Feature {
             Self::Checksums => {
                 ("checksums", 2, 11, "data that the disk has damaged gives an error, not wrong bytes")
             }
+            Self::StrongSums => (
+                "strong-sums",
+                20,
+                12,
+                "checksums also hold for an overwrite that a crash cuts short, and for pages with their own",
+            ),
             Self::StatedLeases => (
                 "stated-leases",
                 7,
@@ -141,7 +150,11 @@ impl Feature {
 
     /// The one without which it is of no use.
     pub fn prerequisite(self) -> Option<Self> {
-        (self == Self::Trash).then_some(Self::Quotas)
+        match self {
+            Self::Trash => Some(Self::Quotas),
+            Self::StrongSums => Some(Self::Checksums),
+            _ => None,
+        }
     }
 
     const fn mask(self) -> u64 {

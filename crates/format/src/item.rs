@@ -3,7 +3,7 @@
 //! | keys | a file | an inline file or a symbolic link | a directory |
 //! |---|---|---|---|
 //! | [`CONTENT`] | mappings, by last block | chunks, by number | entries, by hash of name |
-//! | [`RECEIPTS`] | [checksums](crate::sums), under [`SUMS`] | | receipts, by slot and lane |
+//! | [`RECEIPTS`] | [checksums](crate::sums), under [`SUMS`] and [`MIXES`] | | receipts, by slot and lane |
 //! | [`XATTRS`] | extended attributes, by hash of name | the same | the same |
 //!
 //! The last of the [`RECEIPTS`] keys are for any file's [notes](crate::trash::NOTES).
@@ -26,6 +26,9 @@ pub const RECEIPTS: RangeInclusive<u64> = 1 << 62..=(1 << 63) - 1;
 
 /// The keys of a regular file's checksums.
 pub const SUMS: RangeInclusive<u64> = 1 << 62..=(1 << 62) + (1 << 44) - 1;
+
+/// The keys of what stands in for those while their blocks are overwritten.
+pub const MIXES: RangeInclusive<u64> = (1 << 62) + (1 << 47)..=(1 << 62) + (1 << 48) - 1;
 
 /// The keys of extended attributes.
 pub const XATTRS: RangeInclusive<u64> = 1 << 63..=u64::MAX;

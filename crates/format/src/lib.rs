@@ -16,6 +16,7 @@ pub mod inode;
 pub mod item;
 pub mod keepers;
 pub mod ledger;
+pub mod mixes;
 mod moved;
 pub mod node;
 mod plan;

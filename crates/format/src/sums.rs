@@ -1,18 +1,24 @@
-//! The checksums of a file's data: a CRC32C for each block, in items of the file's own tree.
+//! The checksums of a file's data: 32 bits for each block, in items of the file's own tree.
 //!
 //! A sum covers its block as it reads, so the bytes past the file's size count as zeros. It is either right or
 //! *unknown*, and only a written block has one.
+//!
+//! It is an XXH3, or a CRC32C if it is older than [`Feature::StrongSums`](crate::Feature). Nothing says which, so either passes.
 
+use std::borrow::Cow;
 use std::num::NonZeroU32;
 use std::ops::{Range, RangeInclusive};
 
+use twox_hash::XxHash3_64;
+
 use crate::item::SUMS;
+use crate::mixes::Mixes;
 use crate::{BLOCK_BYTES, Damage, checksum};
 
 /// How many blocks share an item. Four such items fill a leaf.
 pub const ITEM_BLOCKS: u64 = 248;
 
-/// One block's sum, if it is known. A CRC of zero is kept as one.
+/// One block's sum, if it is known. A hash of zero is kept as one.
 pub type Sum = Option<NonZeroU32>;
 
 /// The sums of consecutive blocks of a file.
@@ -20,25 +26,48 @@ pub type Sum = Option<NonZeroU32>;
 pub struct Sums {
     index: u64,
     sums: Vec<Sum>,
+    /// What stands in for unknown sums. These have items of their own.
+    mixes: Mixes,
 }
 
 impl Sums {
+    fn new(index: u64, sums: Vec<Sum>) -> Self {
+        Self { index, sums, mixes: Mixes::default() }
+    }
+
     /// Nothing is known of any of `blocks`.
     pub fn unknown(blocks: Range<u64>) -> Self {
-        Self { index: blocks.start, sums: vec![None; blocks.end.saturating_sub(blocks.start) as usize] }
+        Self::new(blocks.start, vec![None; blocks.end.saturating_sub(blocks.start) as usize])
     }
 
     /// The sums of `data`, which lies from block `index` on in a file of `size` bytes.
     pub fn of(index: u64, data: &[u8], size: u64) -> Self {
-        Self { index, sums: within_size(index, data, size).map(sum_of).collect() }
+        Self::new(index, within_size(index, data, size).map(|bytes| sum_of(bytes, hash)).collect())
     }
 
-    /// The blocks of `data` whose sums are known here and differ, each with the sum that it has. It begins where these do.
+    /// The same, as a volume without [`Feature::StrongSums`](crate::Feature) has them.
+    pub fn crcs_of(index: u64, data: &[u8], size: u64) -> Self {
+        Self::new(index, within_size(index, data, size).map(|bytes| sum_of(bytes, checksum)).collect())
+    }
+
+    /// Has `mixes` stand in for the unknown sums among `blocks`.
+    pub fn set_mixes(&mut self, blocks: Range<u64>, mixes: &Mixes) {
+        self.mixes.set(blocks, mixes);
+    }
+
+    /// The blocks of `data` that fail their sums or mixes, each with the sum that it has. It begins where these do.
     pub fn mismatches<'a>(&'a self, data: &'a [u8], size: u64) -> impl Iterator<Item = (u64, Sum)> + 'a {
-        self.iter().zip(within_size(self.index, data, size)).filter_map(|((block, expected), bytes)| {
-            let found = expected.and_then(|_| sum_of(bytes));
-            (found != expected).then_some((block, found))
-        })
+        let fails = |((block, sum), bytes): &((u64, Sum), &[u8])| match sum {
+            Some(_) => *sum != sum_of(bytes, hash) && *sum != sum_of(bytes, checksum),
+            None => self.mixes.0.get(block).is_some_and(|mix| !mix.admits(bytes)),
+        };
+        let blocks = self.iter().zip(within_size(self.index, data, size));
+        blocks.filter(fails).map(|((block, _), bytes)| (block, sum_of(bytes, hash)))
+    }
+
+    /// Whether `block` has a sum or a mix.
+    pub fn covers(&self, block: u64) -> bool {
+        self.knows_any(block..block + 1) || self.mixes.0.contains_key(&block)
     }
 
     /// The blocks that they are about.
@@ -73,13 +102,14 @@ impl Sums {
     pub fn trimmed(&self) -> Option<Self> {
         let first = self.sums.iter().position(Option::is_some)?;
         let last = self.sums.iter().rposition(Option::is_some)?;
-        Some(Self { index: self.index + first as u64, sums: self.sums[first..=last].to_vec() })
+        Some(Self::new(self.index + first as u64, self.sums[first..=last].to_vec()))
     }
 
     /// Takes from `other` what it says of these blocks, be it that nothing is known.
     pub fn set(&mut self, other: &Self) {
         let places = self.places(other.blocks());
         let theirs = &other.sums[other.places(self.blocks())];
+        self.mixes.set(self.index + places.start as u64..self.index + places.end as u64, &other.mixes);
         self.sums[places].copy_from_slice(theirs);
     }
 
@@ -92,6 +122,7 @@ impl Sums {
 
     /// Makes the sums of `blocks` unknown.
     pub fn forget(&mut self, blocks: Range<u64>) {
+        self.mixes.set(blocks.clone(), &Mixes::default());
         let places = self.places(blocks);
         self.sums[places].fill(None);
     }
@@ -130,8 +161,7 @@ impl Sums {
             let (sums @ [_, ..], []) = rest.as_chunks() else { return None };
             let sums = Vec::from_iter(sums.iter().map(|bytes| NonZeroU32::new(u32::from_le_bytes(*bytes))));
             let under = Self::blocks_under(key);
-            Some(Self { index: under.start + u64::from(*skipped), sums })
-                .filter(|it| it.blocks().end <= under.end)
+            Some(Self::new(under.start + u64::from(*skipped), sums)).filter(|it| it.blocks().end <= under.end)
         };
         parse().ok_or(Damage::Malformed("it holds impossible checksums"))
     }
@@ -143,25 +173,34 @@ impl Sums {
     }
 }
 
-/// Whether a block of `data` ends in its own CRC32C. All such blocks have one sum, which so cannot tell them apart.
+/// Whether a block of `data` ends in its own CRC32C. All such blocks have one CRC32C, which so cannot tell them apart.
 pub fn has_self_summed_block(data: &[u8]) -> bool {
     const RESIDUE: u32 = 0x4867_4bc7;
     data.chunks(BLOCK_BYTES).any(|block| checksum(block) == RESIDUE)
 }
 
 /// What each block of `data` has under the `size`.
-fn within_size(index: u64, data: &[u8], size: u64) -> impl Iterator<Item = &[u8]> {
+pub(crate) fn within_size(index: u64, data: &[u8], size: u64) -> impl Iterator<Item = &[u8]> {
     let bytes = size.saturating_sub(index * BLOCK_BYTES as u64).min(data.len() as u64);
     data[..bytes as usize].chunks(BLOCK_BYTES)
 }
 
-fn sum_of(bytes: &[u8]) -> Sum {
-    if bytes.len() < BLOCK_BYTES {
-        let mut block = [0; BLOCK_BYTES];
-        block[..bytes.len()].copy_from_slice(bytes);
-        return sum_of(&block);
+/// The whole block that begins with `bytes`.
+pub(crate) fn padded(bytes: &[u8]) -> Cow<'_, [u8]> {
+    let mut block = Cow::Borrowed(bytes);
+    if block.len() < BLOCK_BYTES {
+        block.to_mut().resize(BLOCK_BYTES, 0);
     }
-    NonZeroU32::new(checksum(bytes).max(1))
+    block
+}
+
+/// Unlike a CRC it is not linear, so no checksum within the bytes cancels them out.
+pub(crate) fn hash(bytes: &[u8]) -> u32 {
+    XxHash3_64::oneshot(bytes) as u32
+}
+
+fn sum_of(bytes: &[u8], hash: fn(&[u8]) -> u32) -> Sum {
+    NonZeroU32::new(hash(&padded(bytes)).max(1))
 }
 
 #[cfg(test)]

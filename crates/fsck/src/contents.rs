@@ -8,9 +8,10 @@ use std::ops::Range;
 
 use allmend_format::inode::{FileKind, Flag, Inode};
 use allmend_format::item::{
-    CHUNK_BYTES, CONTENT, DirEntry, Mapping, NAME_BYTES_MAX, RECEIPTS, Receipt, SUMS, XATTR_BYTES_MAX,
+    CHUNK_BYTES, CONTENT, DirEntry, MIXES, Mapping, NAME_BYTES_MAX, RECEIPTS, Receipt, SUMS, XATTR_BYTES_MAX,
     XATTR_PLACE_KEYS, XATTRS, xattr_keys,
 };
+use allmend_format::mixes::Mixes;
 use allmend_format::sums::Sums;
 use allmend_format::trash::{NOTES, Removal, Stamp, decode_bin};
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, FileId, Superblock};
@@ -199,6 +200,18 @@ impl<'a, Keep: FnMut(Item<'_>)> Contents<'a, Keep> {
         Some(Item::Sums(kept))
     }
 
+    /// So would a mix.
+    fn mixes<'v>(&self, key: u64, value: &'v [u8]) -> Option<Item<'v>> {
+        let (mixes, inode) = (Mixes::decode(key, value).ok()?, self.block.inode());
+        let is_written = |block| {
+            let next = self.written.get(self.written.partition_point(|written| written.end <= block));
+            next.is_some_and(|written| written.start <= block)
+        };
+        let is_sound =
+            mixes.blocks().all(is_written) || inode.has(Flag::Trimming) || inode.unfinished_hole().is_some();
+        is_sound.then_some(Item::Bytes(key, value))
+    }
+
     fn entry<'v>(&mut self, key: u64, value: &'v [u8]) -> Option<Item<'v>> {
         let entry = DirEntry::decode(value).ok()?;
         self.size += 1;
@@ -266,6 +279,7 @@ impl<Keep: FnMut(Item<'_>)> Visitor for Contents<'_, Keep> {
                 Receipt::decode(value).ok().map(|_| Item::Bytes(key, value))
             }
             Layout::Mappings if SUMS.contains(&key) => self.sums(key, value),
+            Layout::Mappings if MIXES.contains(&key) => self.mixes(key, value),
             _ if !CONTENT.contains(&key) => None,
             Layout::Mappings => self.mapping(key, value),
             Layout::Entries => self.entry(key, value),

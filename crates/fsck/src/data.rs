@@ -3,6 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use allmend_format::item::{CONTENT, Mapping};
+use allmend_format::mixes::Mixes;
 use allmend_format::sums::Sums;
 use allmend_format::{BLOCK_BYTES, Block, Superblock};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -100,9 +101,9 @@ pub(crate) async fn check_part(
         }
     }
     data.next = part.found.get(count).map(|piece| piece.index).or(part.next);
-    for (_, sum) in expected.0[..count].iter().flat_map(Sums::iter) {
-        data.blocks_read += 1;
-        data.blocks_unsummed += u64::from(sum.is_none());
+    for sums in &expected.0[..count] {
+        data.blocks_read += sums.blocks().count() as u64;
+        data.blocks_unsummed += sums.blocks().filter(|block| !sums.covers(*block)).count() as u64;
     }
     for blocks in expected.0[..count].iter().filter(|sums| !sums.knows_all()).map(Sums::blocks) {
         match data.unsummed.last_mut().filter(|last| last.end == blocks.start) {
@@ -144,23 +145,31 @@ impl Visitor for Part<'_> {
     }
 }
 
-/// Fills in the sums of some stretches of a file, which are in order.
+/// Fills in the sums and mixes of some stretches of a file, which are in order.
 struct Expected(Vec<Sums>);
 
 impl Visitor for Expected {
     fn wants(&self, keys: &RangeInclusive<u64>) -> bool {
         self.0.first().zip(self.0.last()).is_some_and(|(first, last)| {
-            let wanted = Sums::keys(&(first.blocks().start..last.blocks().end));
-            keys.start() <= wanted.end() && wanted.start() <= keys.end()
+            let blocks = first.blocks().start..last.blocks().end;
+            let wanted = [Sums::keys(&blocks), Mixes::keys(&blocks)];
+            wanted.iter().any(|wanted| keys.start() <= wanted.end() && wanted.start() <= keys.end())
         })
     }
 
     fn item(&mut self, key: u64, value: &[u8]) {
         if let Ok(stored) = Sums::decode(key, value) {
-            let first = self.0.partition_point(|sums| sums.blocks().end <= stored.blocks().start);
-            let concerned =
-                self.0[first..].iter_mut().take_while(|it| it.blocks().start < stored.blocks().end);
-            concerned.for_each(|sums| sums.set(&stored));
+            self.among(stored.blocks()).for_each(|sums| sums.set(&stored));
+        } else if let Ok(mixes) = Mixes::decode(key, value) {
+            let blocks = Mixes::blocks_under(key);
+            self.among(blocks.clone()).for_each(|sums| sums.set_mixes(blocks.clone(), &mixes));
         }
+    }
+}
+
+impl Expected {
+    fn among(&mut self, blocks: Range<u64>) -> impl Iterator<Item = &mut Sums> {
+        let first = self.0.partition_point(|sums| sums.blocks().end <= blocks.start);
+        self.0[first..].iter_mut().take_while(move |it| it.blocks().start < blocks.end)
     }
 }

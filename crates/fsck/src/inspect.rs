@@ -9,8 +9,9 @@ use std::io::{self, Write};
 use allmend_device::Disk;
 use allmend_format::group::BITMAP_BLOCKS;
 use allmend_format::inode::{Flag, Time};
-use allmend_format::item::{CONTENT, DirEntry, Mapping, RECEIPTS, Receipt, SUMS, XATTR_PLACE_KEYS};
+use allmend_format::item::{CONTENT, DirEntry, MIXES, Mapping, RECEIPTS, Receipt, SUMS, XATTR_PLACE_KEYS};
 use allmend_format::ledger::Entry;
+use allmend_format::mixes::Mixes;
 use allmend_format::quota::{Amount, PAGE_QUOTAS, QuotaId};
 use allmend_format::record::Record;
 use allmend_format::sums::Sums;
@@ -219,6 +220,10 @@ impl Listing<'_> {
                     sums.blocks().start,
                     sums.blocks().end - 1
                 )
+            }
+            Layout::Mappings if MIXES.contains(&key) => {
+                let blocks = Vec::from_iter(Mixes::decode(key, value).ok()?.blocks());
+                format!("checksums for an overwrite of its blocks {blocks:?}")
             }
             _ if NOTES.contains(&key) => describe_removal(value)?,
             _ if RECEIPTS.contains(&key) => format!("{:?}", Receipt::decode(value).ok()?),

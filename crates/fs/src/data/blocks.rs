@@ -123,7 +123,13 @@ impl Fs {
         self.write_blocks(writes, promise.as_ref()).await
     }
 
-    /// The same, for a caller that has seen to that.
+    /// Whether no sum would show that the disk has lost the write of `data`.
+    fn must_read_back(&self, data: &[u8]) -> bool {
+        !self.cluster.has_feature(Feature::Checksums)
+            || !self.cluster.has_feature(Feature::StrongSums) && has_self_summed_block(data)
+    }
+
+    /// Like [`Fs::write_data`], for a caller that has waited for the file's truncation.
     pub(super) async fn write_blocks(
         &self,
         writes: &[(u64, Bytes)],
@@ -132,7 +138,7 @@ impl Fs {
         // Every write must have ended before the failure of one lets their blocks go back to the pool.
         let write = async |(offset, data): &(u64, Bytes)| {
             let send = || async {
-                match has_self_summed_block(data) {
+                match self.must_read_back(data) {
                     true => Box::pin(self.disk.write_and_verify(*offset, data.clone())).await,
                     false => self.disk.write(*offset, data.clone()).await,
                 }

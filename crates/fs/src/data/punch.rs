@@ -90,7 +90,7 @@ impl Fs {
         let mut has_edge = false;
         for edge in edges(&bytes) {
             if self.has_data(locked, edge.clone()).await? {
-                edit.forget_sum(edge.start / BLOCK).await?;
+                Box::pin(self.lift_sum_of_edge(&mut edit, locked, edge)).await?;
                 has_edge = true;
             }
         }
@@ -132,6 +132,7 @@ impl Fs {
             }
             stored => {
                 for (block, data) in stored? {
+                    edit.forget_sum(block.index).await?;
                     edit.add_sums(&self.start_summing(block.index, &data).await).await?;
                 }
             }

@@ -16,10 +16,11 @@ use allmend_env::{self as env, failpoint, reached};
 use bytes::Bytes;
 use futures::future::{join_all, ready};
 
-use super::write_back::{overwritten, place};
+use super::sums::overwritten;
+use super::write_back::place;
 use super::{BLOCK, blocks_of};
 use crate::inode::tree::Tree;
-use crate::inode::{Early, Exclusive, Piece};
+use crate::inode::{Buffer, Early, Exclusive, Piece};
 use crate::space::Reservation;
 use crate::{Error, Fs, Result};
 
@@ -57,8 +58,15 @@ impl Fs {
         let tree = Tree::of(self, locked);
         let (mapped, stored_goal) =
             (tree.mappings(blocks.clone()).await?, tree.goal_for(blocks.start).await?);
-        let overwrites_to = locked.buffer.borrow().as_ref().map_or(0, |it| it.overwrites_to);
-        self.lift_sums(locked, &overwritten(mapped.iter().copied(), overwrites_to)).await?;
+        let freeze = |buffer: &mut Buffer| (buffer.freeze(blocks.clone()), buffer.overwrites_to);
+        let (data, overwrites_to) =
+            locked.buffer.borrow_mut().as_deref_mut().map(freeze).expect("the file has stayed locked");
+        let (mut changed, mut index) = (Vec::new(), blocks.start);
+        for run in &data {
+            changed.extend(overwritten(&mapped, (index, run), overwrites_to));
+            index += run.len() as u64 / BLOCK;
+        }
+        self.lift_sums(locked, &changed).await?;
         let mut buffer = locked.buffer.borrow_mut();
         let buffer = buffer.as_mut().expect("the file has stayed locked");
         let before = buffer.early.last().filter(|early| early.end.0 == blocks.start);
@@ -72,7 +80,7 @@ impl Fs {
         if has_room {
             goal = claim(extent_end - blocks.start, goal).map(|trial| trial.extent().start);
         }
-        let (mut pieces, data) = (Vec::new(), buffer.freeze(blocks.clone()));
+        let mut pieces = Vec::new();
         place(self, &buffer.space, blocks.start, data, mapped, goal, &mut pieces)?;
         let new_bytes = pieces.iter().filter(|it| !it.mapping.written).map(|it| it.data.len() as u64).sum();
         let promise = buffer.promise.as_mut().map(|promise| promise.split_off(new_bytes));

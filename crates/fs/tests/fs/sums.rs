@@ -241,9 +241,7 @@ fn a_lost_write_of_a_page_that_ends_in_its_own_sum_gives_no_old_page() {
 
 #[test]
 fn nor_does_a_misplaced_one_pass_for_its_victim() {
-    allmend_env::known_bug("pages-with-their-own-sums-look-alike", "a wrong page", || {
-        misdirect_a_self_summed_page(true)
-    });
+    misdirect_a_self_summed_page(true);
 }
 
 #[test]
@@ -399,11 +397,127 @@ fn a_crash_leaves_the_blocks_around_an_overwrite_their_sums() {
 
 #[test]
 fn and_one_to_the_block_whose_overwrite_it_has_cut_short() {
-    allmend_env::known_bug("a-crash-left-synced-blocks-without-sums", "is read as data", || {
-        assert!(
-            refused_after_an_overwrite_was_cut_short().contains(&(2 * BLOCK)),
-            "its damage is read as data"
-        );
+    assert!(refused_after_an_overwrite_was_cut_short().contains(&(2 * BLOCK)), "its damage is read as data");
+}
+
+/// Has a new node die when it is about to write `data` at the start of `file`.
+async fn die_before_overwriting(rig: &Rig, file: FileId, data: Vec<u8>) {
+    let writer = rig.mount().await;
+    sim::on_failpoint(|_, name| {
+        name.ends_with(".before_data").then_some(Fault::Delay(Duration::from_secs(60)))
+    });
+    writer.run(async move |fs| {
+        let handle = fs.open(file).await.unwrap().0;
+        fs.write(&handle, WriteAt::Offset(0), &data).await.unwrap();
+        fs.fsync(&handle).await.unwrap();
+    });
+    sleep(Duration::from_secs(2)).await;
+    rig.kill(&writer);
+    sim::on_failpoint(|_, _| None);
+    sleep(Duration::from_secs(30)).await;
+}
+
+#[test]
+fn a_torn_block_reads_and_shows_damage_whatever_happens_to_its_file_next() {
+    for next in ["nothing", "another crash", "a scrub", "a truncate", "an append"] {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let (node, size, last) = (rig.mount().await, MIB - 100, MIB - BLOCK);
+            let file =
+                node.run(async move |fs| put(fs, fs.root(), "table", &noise(1, size)).await.unwrap()).await;
+            let (mut due, new) = (noise(1, size).to_vec(), noise(2, size).to_vec());
+            let (place, landed) =
+                (locate(rig, &due[last as usize..]), last as usize + 512..last as usize + 1536);
+            die_before_overwriting(rig, file, new.clone()).await;
+            rig.disk.poke(place + 512, &new[landed.clone()]);
+            due[landed.clone()].copy_from_slice(&new[landed]);
+            match next {
+                "another crash" => die_before_overwriting(rig, file, noise(3, size).to_vec()).await,
+                "a scrub" => assert_eq!(scrub(&node).await, [""; 0]),
+                "a truncate" => {
+                    due.truncate(due.len() - 1000);
+                    node.run(async move |fs| truncate(fs, file, size - 1000).await.unwrap()).await;
+                }
+                "an append" => {
+                    due.push(7);
+                    let append =
+                        async move |fs: &Fs| fs.write(&fs.open(file).await?.0, WriteAt::End, &[7]).await;
+                    node.run(append).await.unwrap();
+                }
+                _ => {}
+            }
+            assert!(rig.mount().await.run(async move |fs| contents(fs, file).await).await == due, "{next}");
+            flip(rig, place + 600);
+            assert_eq!(refused(&rig.mount().await, file).await, [last], "{next}");
+            assert_eq!([scrub(&node).await, scrub(&node).await], [["/table"]; 2], "{next}");
+        });
+    }
+}
+
+#[test]
+fn a_damaged_block_goes_on_failing_if_a_crash_comes_before_its_overwrite() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        let node = rig.mount().await;
+        let file =
+            node.run(async |fs| put(fs, fs.root(), "table", &noise(1, 2 * BLOCK)).await.unwrap()).await;
+        flip(rig, locate(rig, &noise(1, 64)) + 70);
+        die_before_overwriting(rig, file, noise(2, 2 * BLOCK).to_vec()).await;
+        assert_eq!(refused(&node, file).await, [0]);
+    });
+}
+
+#[test]
+fn damage_to_the_edge_of_a_hole_that_a_crash_left_unfinished_gets_no_sum() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        let (writer, reader) = (rig.mount().await, rig.mount().await);
+        let file =
+            writer.run(async |fs| put(fs, fs.root(), "frame", &noise(1, 2 * BLOCK)).await.unwrap()).await;
+        // The first write only tries the edge.
+        let is_recorded =
+            crate::growth::strike_at(("fs.write_back.before_data", 1), Fault::Delay(Duration::from_secs(60)));
+        writer.run(async move |fs| fs.allocate(&fs.open(file).await?.0, Allocate::Punch, 1000, 100).await);
+        is_recorded.await;
+        rig.kill(&writer);
+        let place = locate(rig, &noise(1, 64)) + 70;
+        flip(rig, place);
+        sleep(Duration::from_secs(30)).await;
+        assert_eq!(refused(&reader, file).await, [0]);
+        flip(rig, place);
+        let mut due = noise(1, 2 * BLOCK);
+        due[1000..1100].fill(0);
+        assert!(reader.run(async move |fs| contents(fs, file).await).await == due);
+    });
+}
+
+#[test]
+fn an_overwrite_gives_back_the_space_of_its_mixes() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        let node = rig.mount().await;
+        let overwrite = node.run(async |fs| {
+            let file = put(fs, fs.root(), "image", &noise(1, 40 * MIB)).await.unwrap();
+            let (handle, before) = fs.open(file).await.unwrap();
+            Change::Write(0, 40 * MIB).make(fs, &handle).await.unwrap();
+            fs.fsync(&handle).await.unwrap();
+            assert_eq!(fs.getattr(file).await.unwrap().blocks, before.blocks);
+        });
+        overwrite.await;
+    });
+}
+
+#[test]
+fn a_lost_write_of_a_block_without_a_sum_shows_nothing_of_what_lay_there() {
+    on_volume(VOLUME_BYTES, async |rig| {
+        set_features(rig, Features::default());
+        let (writer, reader) = (rig.mount().await, rig.mount().await);
+        let file = writer.run(async |fs| put(fs, fs.root(), "frame", &noise(1, BLOCK)).await.unwrap()).await;
+        let offset = locate(rig, &noise(1, 64)) + BLOCK;
+        rig.disk.poke(offset, &[b's'; BLOCK as usize]);
+        let stray_ranges = vec![StrayRange { offset, bytes: BLOCK, to: None }];
+        rig.disk.set_faults(Faults { stray_ranges, ..Faults::default() });
+        let append =
+            async move |fs: &Fs| fs.write(&fs.open(file).await?.0, WriteAt::End, &noise(2, BLOCK)).await;
+        writer.run(append).await.unwrap();
+        let found = reader.run(async move |fs| contents(fs, file).await).await;
+        assert!(rig.disk.counters().stray_writes > 0 && found[BLOCK as usize..] == noise(2, BLOCK)[..]);
     });
 }
 

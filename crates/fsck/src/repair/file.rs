@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use allmend_format::inode::{FileKind, Flag, Inode, SIZE_MAX};
-use allmend_format::item::{CONTENT, DirEntry, Mapping, NAME_BYTES_MAX};
+use allmend_format::item::{CONTENT, DirEntry, MIXES, Mapping, NAME_BYTES_MAX};
 use allmend_format::node::{Child, item_bytes};
 use allmend_format::sums::Sums;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId};
@@ -132,6 +132,8 @@ impl<'a> Draft<'a> {
             Item::Node(_) => self.nodes += 1,
             Item::Mapping(mapping) => self.mappings.push(mapping),
             Item::Sums(sums) => self.sums.push(sums),
+            // A new tree has no mixes, so none can outlive a block that the repair takes away.
+            Item::Bytes(key, _) if MIXES.contains(&key) => {}
             Item::Bytes(key, value) => drop(self.items.insert(key, value.to_vec())),
             Item::Record(to, key, value)
                 if self.stays_a_bin() && self.suits_reference(to.file, to.is_bin) =>

@@ -35,14 +35,19 @@ impl Fs {
         if !self.cluster.has_feature(Feature::Checksums) {
             return ready(Sums::unknown(index..index + data.len() as u64 / BLOCK)).boxed_local();
         }
-        let data = data.clone();
-        start(data.len(), move || Sums::of(index, &data, u64::MAX)).boxed_local()
+        let (data, sum) = (data.clone(), self.summer());
+        start(data.len(), move || sum(index, &data, u64::MAX)).boxed_local()
+    }
+
+    /// What makes the kind of sums that every member can read.
+    pub(super) fn summer(&self) -> fn(u64, &[u8], u64) -> Sums {
+        if self.cluster.has_feature(Feature::StrongSums) { Sums::of } else { Sums::crcs_of }
     }
 }
 
 /// The first of [`Sums::mismatches`].
 pub(in crate::data) async fn first_mismatch(expected: Sums, data: Bytes, size: u64) -> Option<(u64, Sum)> {
-    if !expected.knows_any(expected.blocks()) {
+    if !expected.blocks().any(|block| expected.covers(block)) {
         return None;
     }
     start(data.len(), move || expected.mismatches(&data, size).next()).await

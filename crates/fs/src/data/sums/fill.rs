@@ -68,6 +68,15 @@ impl Fs {
         Ok(locked)
     }
 
+    /// Gives what `read` finds, once that is durable: a write that has failed may have left bytes that can be read, and
+    /// that the disk could still lose. `None` if it may have lost them meanwhile.
+    pub(super) async fn read_for_good<T>(&self, read: impl Future<Output = Result<T>>) -> Result<Option<T>> {
+        let session = self.disk.raw().session();
+        let found = read.await?;
+        self.disk.raw().flush().await?;
+        Ok((self.disk.raw().session() == session).then_some(found))
+    }
+
     async fn fill_in_item(&self, file: FileId, key: u64) -> Result<Filled> {
         let locked = self.lock_for_filling(file).await?;
         let fields = locked.fields();
@@ -78,7 +87,7 @@ impl Fs {
         let (space, size, under) =
             (Reservation::empty(&self.pool), fields.size.get(), Sums::blocks_under(key));
         let mut edit = Edit::new(self, &locked, &space).owed();
-        let stored = edit.tree.sums(under.clone()).await?;
+        let stored = edit.tree.sums_or_mixes(under.clone()).await?;
         let mut mappings = edit.tree.mappings(under.start..under.end.min(blocks_of(0..size).end)).await?;
         mappings.retain(|mapping| mapping.written && !stored.over(mapping.index..mapping.end()).knows_all());
         if mappings.is_empty() {
@@ -89,20 +98,19 @@ impl Fs {
             let last = data.split_off(data.len() - BLOCK as usize);
             Result::<_>::Ok([
                 self.start_summing(mapping.index, &data).await,
-                Sums::of(mapping.key(), &last, size),
+                self.summer()(mapping.key(), &last, size),
             ])
         };
-        // A write that has failed may have left bytes that can be read, and that the disk could still lose.
-        let session = self.disk.raw().session();
-        let found = try_join_all(mappings.iter().map(sum)).await?;
-        self.disk.raw().flush().await?;
-        if self.disk.raw().session() != session {
+        let Some(found) = self.read_for_good(try_join_all(mappings.iter().map(sum))).await? else {
             return Ok(Filled::hindered("the disk was restarting"));
-        }
+        };
         let mut all = Sums::unknown(under.clone());
         found.iter().flatten().chain([&stored]).for_each(|sums| all.learn(sums));
         edit.add_sums(&all).await?;
-        let kept = edit.tree.sums(under).await?;
+        let kept = edit.tree.sums(under.clone()).await?;
+        if kept == all {
+            edit.drop_mixes(&under).await?;
+        }
         reached("a scrub filled in checksums");
         failpoint("fs.sums.before_filling").await;
         // As in `settle_sums_durably`.
