@@ -61,6 +61,8 @@ pub enum Feature {
     Trash,
     /// A checksum of data may be an XXH3, and a block that is being overwritten may have a [mix](crate::mixes).
     StrongSums,
+    /// Everybody keeps a copy of the table of bad sectors up to date, and both have been written.
+    TableCopy,
 }
 
 /// What there is to know of a [`Feature`].
@@ -90,6 +92,7 @@ impl Feature {
         Self::Checksums,
         Self::Trash,
         Self::StrongSums,
+        Self::TableCopy,
     ];
 
     /// Its name, its gain and its numbers.
@@ -104,6 +107,9 @@ impl Feature {
                 12,
                 "checksums also hold for an overwrite that a crash cuts short, and for pages with their own",
             ),
+            Self::TableCopy => {
+                ("table-copy", 21, 12, "damage to the table of bad sectors stops no node, and loses nothing")
+            }
             Self::StatedLeases => (
                 "stated-leases",
                 7,

@@ -100,6 +100,11 @@ impl Superblock {
         self.place_of(BlockAddr(REMAP_TABLE).offset())
     }
 
+    /// Where its copy is: after the keepers' records, and so in another block, unless those leave no room.
+    pub fn remap_copy_offset(&self) -> u64 {
+        self.keepers_offset(self.partitions + u16::from(self.partitions == TABLE_SLOTS))
+    }
+
     /// The bytes that take the place of bad sectors.
     pub fn spare_area(&self) -> Range<u64> {
         BlockAddr(SPARES).offset()..BlockAddr(SPARES_END).offset()

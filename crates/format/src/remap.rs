@@ -29,7 +29,7 @@ pub struct Remap {
     pub spare: u64,
 }
 
-/// Every bad sector of a volume. `mkfs` does not write it: until it is first changed, it is empty.
+/// Every bad sector of a volume. An older `mkfs` did not write it: until it is first changed, it is empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RemapTable {
     /// How many spares have been taken. A node that dies may leave some of them in no entry.
@@ -58,6 +58,11 @@ impl RemapTable {
         let alike = sector[Self::MAGIC.len()..].iter().zip(volume.0).filter(|(a, b)| **a == *b).count();
         let was_written = alike > volume.0.len() / 2;
         Self::decode(sector, volume, 0).or_else(|| (!was_written).then(Self::default))
+    }
+
+    /// The same, but if it `was_written` for certain, then anything else in its place is damage.
+    pub fn read_if(was_written: bool, sector: &Sector, volume: VolumeId) -> Option<Self> {
+        if was_written { Self::decode(sector, volume, 0) } else { Self::read(sector, volume) }
     }
 
     /// Adds `remap`, as a part of the last entry if it carries on from there. The table may then be unsound.

@@ -3,7 +3,7 @@
 use allmend_format::remap::RemapTable;
 use allmend_format::slot::Control;
 use allmend_format::view::{self, Roster};
-use allmend_format::{InSector, SECTOR_BYTES, Sector, Slot, Superblock, record};
+use allmend_format::{Feature, InSector, SECTOR_BYTES, Sector, Slot, Superblock, record};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::volume::Volume;
@@ -15,6 +15,7 @@ const READS_IN_FLIGHT: usize = 16;
 #[derive(Clone, Copy)]
 enum Place {
     BadSectors,
+    CopyOfBadSectors,
     View(usize),
     Keepers(u16),
     Control(Slot),
@@ -27,6 +28,9 @@ impl Place {
         match self {
             Self::BadSectors => {
                 (superblock.remap_table_offset(), Subject::Volume, "the table of bad sectors")
+            }
+            Self::CopyOfBadSectors => {
+                (superblock.remap_copy_offset(), Subject::Volume, "the copy of the table of bad sectors")
             }
             Self::View(index) => (superblock.view_offset(index), Subject::Volume, "the list of members"),
             Self::Keepers(partition) => {
@@ -44,7 +48,10 @@ impl Place {
     fn admits(self, superblock: &Superblock, sector: &Sector) -> bool {
         let volume = superblock.volume;
         match self {
-            Self::BadSectors => RemapTable::read(sector, volume).is_some(),
+            Self::BadSectors | Self::CopyOfBadSectors => {
+                RemapTable::read_if(superblock.features.is_active(Feature::TableCopy), sector, volume)
+                    .is_some()
+            }
             Self::View(0) => view::Head::decode(sector, volume, 0).is_some(),
             Self::View(index) => view::Page::decode(sector, volume, index as u16 - 1).is_some(),
             // One that fails its checks names nobody.
@@ -60,6 +67,7 @@ pub(crate) async fn check(volume: &Volume) -> Result<Findings> {
     let slots = (0..superblock.open_slots).map(Slot);
     let places = [Place::BadSectors]
         .into_iter()
+        .chain(superblock.features.is_active(Feature::TableCopy).then_some(Place::CopyOfBadSectors))
         .chain((0..Roster::sectors(superblock)).map(Place::View))
         .chain((0..superblock.partitions()).map(Place::Keepers))
         .chain(slots.flat_map(|slot| [Place::Control(slot), Place::JournalHead(slot)]));

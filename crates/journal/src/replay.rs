@@ -58,6 +58,7 @@ async fn replay_if(
     // Readable is not durable: a commit that the disk could still lose must not reach any home. Whoever has
     // written to this journal is fenced, so after one flush it stays as it is, even if the disk restarts.
     disk.flush().await?;
+    ring.disk.complete_copy().await?;
     let session = disk.session();
     loop {
         let pass = read_pass(&ring, superblock, first, &is_dead).await;

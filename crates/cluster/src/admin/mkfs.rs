@@ -5,6 +5,7 @@
 //! array loses that key, the next process to leave gives its own instead.
 
 use allmend_device::Disk;
+use allmend_format::remap::RemapTable;
 use allmend_format::slot::{Control, ReservationKey};
 use allmend_format::view::Roster;
 use allmend_format::{InSector, SECTOR_BYTES, Slot, Superblock, TABLE_SLOTS, by_table};
@@ -79,6 +80,9 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<Reserva
     }
     let keepers = vec![0; usize::from(superblock.partitions()) * SECTOR_BYTES];
     disk.write(superblock.keepers_offset(0), keepers.into()).await?;
+    for offset in [superblock.remap_table_offset(), superblock.remap_copy_offset()] {
+        disk.write(offset, RemapTable::default().encode(superblock.volume, 0).to_vec().into()).await?;
+    }
 
     // Generation 0 is left for files that no node made.
     let control = Control { generation: 1, ..Control::default() };

@@ -15,16 +15,18 @@
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::Rc;
+use std::time::Duration;
 
 use allmend_device::{Disk, Error, Result, Swap};
 use allmend_env::{failpoint, reached};
 use allmend_format::remap::{Remap, RemapTable};
-use allmend_format::{InSector, SECTOR_BYTES, Sector, Superblock, VolumeId};
+use allmend_format::{Feature, InSector, SECTOR_BYTES, Sector, Superblock, VolumeId};
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
 use tokio::sync::Mutex;
 
 use crate::sectors::read_errors::{MEMBER_PATIENCE, READS_MAX};
+use crate::sectors::table_copy::TableCopy;
 use crate::{Cluster, READ_PATIENCE, read_around_errors, read_steadily};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
@@ -48,6 +50,9 @@ pub struct RemappedDisk {
 struct Shared {
     volume: VolumeId,
     table_offset: u64,
+    copy: TableCopy,
+    /// Whether the copy counted from the start. A member may also learn so later.
+    had_copy: bool,
     spares_offset: u64,
     /// `None` for a replay or `fsck`, whose sectors nobody else is using.
     cluster: Option<Cluster>,
@@ -75,6 +80,8 @@ impl RemappedDisk {
         let shared = Shared {
             volume: superblock.volume,
             table_offset: superblock.remap_table_offset(),
+            copy: TableCopy::of(superblock),
+            had_copy: superblock.features.is_active(Feature::TableCopy),
             spares_offset: superblock.spare_area().start,
             cluster,
             table: RefCell::default(),
@@ -233,26 +240,78 @@ impl RemappedDisk {
     async fn catch_up(&self, view: u64) -> Result<()> {
         let _turn = self.shared.turn.lock().await;
         if self.shared.read_in_view.get() < Some(view) {
-            let (table, _) = self.read_table().await?;
+            let table = self.read_table_or_copy().await?;
             self.shared.table.replace(table);
             self.shared.read_in_view.set(Some(view));
         }
         Ok(())
     }
 
+    fn has_copy(&self) -> bool {
+        self.shared.had_copy
+            || self.shared.cluster.as_ref().is_some_and(|it| it.has_feature(Feature::TableCopy))
+    }
+
+    async fn read_table_or_copy(&self) -> Result<RemapTable> {
+        if self.has_copy() {
+            let problem = match self.read_table_within(Duration::ZERO).await {
+                Err(Error::Invalid(problem)) => problem,
+                read => return read.map(|(table, _)| table),
+            };
+            if let Some(table) = self.shared.copy.read(&self.disk.urgent()).await? {
+                reached("the copy of the table of bad sectors was used");
+                tracing::error!("going by its copy, since {problem}");
+                return Ok(table);
+            }
+        }
+        Ok(self.read_table().await?.0)
+    }
+
+    /// Writes the table as it is, and its copy. It comes before the copy begins to count.
+    pub async fn write_both_tables(&self) -> Result<()> {
+        self.edit(|_| ()).await?;
+        self.update_copy().await
+    }
+
+    /// Gives the copy the entries that a dead node has made and not copied. It comes before that node's locks are let go.
+    pub async fn complete_copy(&self) -> Result<()> {
+        self.locate(0, SECTOR_BYTES).await?;
+        let entries = self.shared.table.borrow().entries.clone();
+        // A copy that cannot be read misleads nobody, and must not stop a recovery.
+        if entries.is_empty()
+            || self.shared.copy.read(&self.disk).await?.is_none_or(|it| it.entries == entries)
+        {
+            return Ok(());
+        }
+        self.write_both_tables().await
+    }
+
+    async fn update_copy(&self) -> Result<()> {
+        self.shared.copy.update(&self.disk, async || Ok(self.read_table().await?.0)).await
+    }
+
     /// It fails with no [`Error::Medium`], which a caller would take for the loss of the block that it asked for.
     async fn read_table(&self) -> Result<(RemapTable, Sector)> {
-        let Shared { volume, table_offset, ref cluster, .. } = *self.shared;
+        self.read_table_within(if self.shared.cluster.is_some() { MEMBER_PATIENCE } else { READ_PATIENCE })
+            .await
+    }
+
+    async fn read_table_within(&self, patience: Duration) -> Result<(RemapTable, Sector)> {
+        let Shared { volume, table_offset, .. } = *self.shared;
         // Every read and write waits for this one.
         let read = async |offset, len| self.disk.urgent().read(offset, len).await;
-        let patience = if cluster.is_some() { MEMBER_PATIENCE } else { READ_PATIENCE };
         let once = async || read_around_errors(&read, table_offset, SECTOR_BYTES, patience).await;
+        let has_copy = self.has_copy();
         let decode = |bytes: &[u8]| RemapTable::read(&bytes.as_chunks().0[0], volume);
         let Some(read) = read_steadily(once, |bytes| decode(bytes).is_some()).await? else {
             return Err(Error::Protocol("the table of bad sectors reads differently every time".into()));
         };
+        let is_blank = RemapTable::decode(&read.bytes.as_chunks().0[0], volume, 0).is_none();
         let problem = match decode(&read.bytes) {
             _ if !read.unreadable.is_empty() => format!("is unreadable, at sector {}", table_offset / SECTOR),
+            Some(_) if is_blank && has_copy && self.shared.copy.read(&self.disk).await?.is_some() => {
+                "is gone".to_owned()
+            }
             Some(table) => return Ok((table, read.bytes.as_chunks().0[0])),
             None => "is damaged".to_owned(),
         };
@@ -296,6 +355,8 @@ impl RemappedDisk {
         for _ in 0..SPARE_ATTEMPTS {
             // A change that only seemed to miscompare is made twice, which wastes spares and does no harm.
             let Some(taken) = self.edit(|table| table.spares_taken += sectors).await? else { break };
+            // No entry is made that the copy could not take.
+            self.update_copy().await?;
             let remap = Remap { bad, sectors, spare: taken.spares_taken - sectors };
             let place = self.shared.spares_offset + remap.spare * SECTOR;
             match self.disk.write(place, data.clone()).await {
@@ -311,9 +372,11 @@ impl RemappedDisk {
             };
             let Some(RemapTable { spares_taken, .. }) = self.edit(list).await? else { break };
             failpoint("cluster.remap.before_view").await;
+            let copied = self.update_copy().await;
             if let Some(cluster) = &self.shared.cluster {
                 cluster.advance_view().await.map_err(|_| Error::Fenced)?;
             }
+            copied?;
             reached("a bad sector was replaced");
             tracing::error!(
                 "the disk cannot write {sectors} sectors from {bad} on, and spares now take their place \

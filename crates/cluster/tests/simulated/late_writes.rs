@@ -101,6 +101,9 @@ fn a_fence_is_long_enough_though_its_command_timeout_is_too_short() {
 #[test]
 fn so_it_is_for_a_write_of_which_such_an_array_gives_no_sign() {
     allmend_env::known_bug("a-timeout-passed-for-proof-that-a-write-had-ended", "a write has landed", || {
-        Sim::new(0).block_on(async { assert_a_tool_outwaits(300_000, Options::default()).await });
+        // Not every seed leaves the write in the array's hands.
+        for seed in 0..16 {
+            Sim::new(seed).block_on(async { assert_a_tool_outwaits(300_000, Options::default()).await });
+        }
     });
 }

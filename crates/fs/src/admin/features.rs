@@ -31,6 +31,9 @@ impl Fs {
             let announced = self.publish(&next).await;
             // This names a node that has slipped in, and outwaits one that has died before it could enter the view.
             self.check_all_know(features).await.and(announced)?;
+            if features.contains(&Feature::TableCopy) && !next.features.is_active(Feature::TableCopy) {
+                self.disk.write_both_tables().await?;
+            }
             failpoint("fs.features.before_activating").await;
             features.iter().for_each(|feature| next.features.activate(*feature));
             self.publish(&next).await

@@ -35,6 +35,7 @@ mod snapshots;
 mod space;
 mod successors;
 mod sums;
+mod table_copy;
 mod thin;
 mod thin_and_full;
 mod thin_storm;
