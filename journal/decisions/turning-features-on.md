@@ -19,6 +19,13 @@ It shares its lock, its telling of the members and its way to a mounted node wit
 
 The announcement is an incompatible flag and not a read-only one, because the older `allmend fence` heeds only those.
 
+## If the command's node dies
+
+A tester (a model) read that a death after the last write left the feature "on" while the members went without it. A member that knows of an announcement now reads the superblock twice a second until the feature is active.
+Test: `members_take_up_a_feature_whose_enabler_died_before_telling_them_that_it_is_on`.
+
+A death after the first write keeps older releases out, though the command never succeeded. No order of writes avoids that: one of them must keep those out, and the command can die before it reports so.
+
 ## What is left
 
 An older node that joins between the check and the announcement is a member of a volume that it cannot recover others on. The command finds it at its second check, names it and activates nothing.

@@ -196,6 +196,7 @@ impl Fs {
             env::spawn(self.allocator().sweep_orphans()),
             env::spawn(self.allocator().adopt_ledgers()),
             env::spawn(self.clone().write_back_old()),
+            env::spawn(self.clone().follow_unfinished_features()),
             env::spawn(self.clone().tend_quotas()),
             env::spawn(self.clone().file_notes()),
             env::spawn(self.clone().tend_trash()),

@@ -3,8 +3,11 @@
 //! A node that joins reads the superblock after it has entered the view, so it either is among those told or sees
 //! the change by itself. If the changing node seems dead, its lock is withheld until it has been fenced.
 
-use allmend_env::failpoint;
-use allmend_format::Superblock;
+use std::rc::Rc;
+
+use allmend_cluster::Timing;
+use allmend_env::{failpoint, sleep};
+use allmend_format::{Feature, Features, Superblock};
 use allmend_locks::Mode;
 use futures::future::join_all;
 
@@ -55,6 +58,18 @@ impl Fs {
                 read => read.map_err(|error| error.to_string()),
             }
         });
+    }
+
+    /// Reads the superblock for as long as a feature is announced and not active. Whoever makes it active may die before
+    /// it has told this node.
+    pub(crate) async fn follow_unfinished_features(self: Rc<Self>) {
+        while !self.cluster.features().contains(Features::OF_NEW_VOLUMES) {
+            sleep(Timing::LEASE).await;
+            let known = self.cluster.features();
+            if Feature::ALL.iter().any(|it| known.is_announced(*it) && !known.is_active(*it)) {
+                _ = self.learn_superblock().await;
+            }
+        }
     }
 
     async fn learn_superblock(&self) -> Result<(), VolumeError> {

@@ -66,6 +66,22 @@ fn a_survivor_finishes_whoever_dies_at_whichever_step() {
 }
 
 #[test]
+fn members_take_up_a_feature_whose_enabler_died_before_telling_them_that_it_is_on() {
+    on_volume_without_features(async |rig| {
+        let (enabler, member) = (rig.mount().await, rig.mount().await);
+        let death = strike_at(("fs.grow.before_telling", 1), Fault::PowerOff);
+        enable(&enabler);
+        death.await;
+        rig.kill(&enabler);
+        sleep(Duration::from_secs(1)).await;
+        assert_eq!(
+            [superblock(rig).features, member.fs().cluster().features()],
+            [Features::OF_NEW_VOLUMES; 2]
+        );
+    });
+}
+
+#[test]
 fn no_node_relies_on_a_feature_before_a_slow_member_or_a_newcomer_has_seen_it() {
     for step in STEPS {
         on_volume_without_features(async |rig| {
