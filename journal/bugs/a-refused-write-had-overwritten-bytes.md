@@ -11,11 +11,11 @@ Such a write goes to the disk before it returns. All its pieces were sent togeth
 ## Fix
 
 A write that has not returned sends its new blocks first, and overwrites only when the disk has taken those (`Order::NewFirst` in `fs/src/data/write_back.rs`). That includes a write into space set aside on a full volume.
-An array that needs storage for an overwrite, as one with snapshots may, can still refuse a part of one.
+An array that needs storage for an overwrite, as one with snapshots may, can still refuse a part of one. That write says `EIO`, which leaves its range in doubt. A short count would not do: the part that landed need not be the first.
 
 ## Test
 
-`a_write_that_is_refused_has_overwritten_nothing`, in `fs/tests/fs/thin_and_full.rs`.
+`a_write_that_is_refused_has_overwritten_nothing` and the one after it, in `fs/tests/fs/thin_and_full.rs`.
 
 ## Cost
 

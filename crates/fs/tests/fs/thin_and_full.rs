@@ -402,6 +402,41 @@ fn a_write_that_is_refused_has_overwritten_nothing() {
     });
 }
 
+#[test]
+fn nor_has_it_on_an_array_that_needs_storage_to_overwrite_a_part() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let make = node.run(async |fs| {
+            let handle = create(fs, fs.root(), "frame").await.unwrap();
+            for (seed, offset) in [(1, 0), (2, MIB - 4096)] {
+                fs.write(&handle, WriteAt::Offset(offset), &noise(seed, 4096)).await.unwrap();
+            }
+            fs.fsync(&handle).await.unwrap();
+            (handle.file(), contents(fs, handle.file()).await)
+        });
+        let (file, old) = make.await;
+        sleep(SECOND).await;
+        let shared =
+            (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == noise(2, 512)).unwrap();
+        // The new blocks find storage, and none is left when the overwrites follow.
+        let (disk, writes) = (rig.disk.clone(), std::cell::Cell::new(0));
+        allmend_env::sim::on_failpoint(move |_, name| {
+            if name == "fs.write_back.before_data" && writes.replace(writes.get() + 1) == 1 {
+                disk.share_with_snapshot(shared..shared + 4096);
+                disk.set_backing_bytes(disk.mapped_bytes());
+            }
+            None
+        });
+        let write = async move |fs: &Fs| {
+            let refusal = fs.write(&fs.open(file).await.unwrap().0, WriteAt::Offset(0), &noise(3, MIB)).await;
+            assert!(contents(fs, file).await != old, "no part was overwritten");
+            assert_eq!(refusal.unwrap_err().errno(), libc::EIO);
+        };
+        node.run(write).await;
+        rig.disk.set_backing_bytes(256 * MIB);
+    });
+}
+
 /// That moves its bytes out of its inode, to a block of their own.
 #[test]
 fn a_refusal_to_set_space_aside_for_a_small_file_leaves_a_disk_that_can_flush() {
