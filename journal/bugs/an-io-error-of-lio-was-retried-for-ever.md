@@ -21,4 +21,11 @@ If the answer means "busy", that time is `--disk-command-timeout`, since overloa
 
 ## Cost
 
-LIO does not tell a full pool or a passing failure of its storage from a bad sector, so all three are I/O errors there.
+LIO does not tell a full pool from a bad sector, so both are I/O errors there.
+
+## A passing failure used up the spares
+
+Found by a tester (a model), on LIO, and caused by this fix. The storage failed everything for a second. Calls failed, nodes stopped, and healthy sectors went to spares until the table was full.
+
+That sense now counts only once the disk has served another command since the last ordinary try, or after 60 s. A session without a key sends no heartbeats, so it does not wait. A bad sector costs up to 0.2 s more.
+Test: `storage_behind_lio_that_fails_everything_for_a_second_costs_no_call_and_no_spare`.

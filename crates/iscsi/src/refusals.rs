@@ -9,6 +9,7 @@ use allmend_env::{Instant, now};
 
 use crate::Error;
 use crate::queue::Command;
+use crate::registrar::Standing;
 use crate::session::Session;
 use crate::wire::scsi::{Sense, sense_key};
 
@@ -16,6 +17,8 @@ use crate::wire::scsi::{Sense, sense_key};
 const SINGLED_OUT_MAX: Duration = Duration::from_secs(10);
 /// One command that is served speaks for this long at most. Heartbeats come more often.
 const SERVICE_TIME_MAX: Duration = Duration::from_secs(1);
+/// For how long failures of every command are waited out, if their sense may also mean a bad sector.
+const FAILING_OUTAGE_MAX: Duration = Duration::from_secs(60);
 const COMPLAINT_PERIOD: Duration = Duration::from_secs(60);
 
 /// The times that one command has been turned away.
@@ -27,11 +30,30 @@ pub(crate) struct Refusals {
 }
 
 impl Session {
+    /// Whether to go on with a `command` that has had all its tries. LIO has one `sense` for a bad sector and for storage that
+    /// is away, so that counts only once the disk has served another command. Without a key there are no heartbeats to show it.
+    pub fn may_be_outage(&self, command: &mut Command, sense: Sense) -> bool {
+        if sense != Sense::UNIT_FAILURE
+            || *self.standing.borrow() != Standing::Registered
+            || command.only_in_login.is_some()
+        {
+            return false;
+        }
+        let refusals = self.refusals_of(command);
+        refusals.transfers.0 == self.transfers.get() && refusals.first.elapsed() < FAILING_OUTAGE_MAX
+    }
+
+    fn refusals_of<'a>(&self, command: &'a mut Command) -> &'a mut Refusals {
+        let transfers = (self.transfers.get(), now());
+        command.refusals.get_or_insert_with(|| {
+            Box::new(Refusals { first: now(), transfers, singled_out: Duration::ZERO })
+        })
+    }
+
     /// Notes that `command` has been turned away. Gives its error if it is not to be tried again.
     pub fn note_refusal(&self, command: &mut Command, status: u8, sense: Sense) -> Option<Error> {
         let transfers = (self.transfers.get(), now());
-        let first = || Box::new(Refusals { first: now(), transfers, singled_out: Duration::ZERO });
-        let refusals = command.refusals.get_or_insert_with(first);
+        let refusals = self.refusals_of(command);
         if refusals.transfers.0 != transfers.0 {
             refusals.singled_out += refusals.transfers.1.elapsed().min(SERVICE_TIME_MAX);
             refusals.transfers = transfers;

@@ -340,8 +340,9 @@ impl Session {
     }
 
     fn meet_failure(self: &Rc<Self>, path: &Rc<Path>, mut command: Command, sense: Sense) {
-        command.failures += 1;
-        if command.failures == FAILURES_MAX {
+        if command.failures + 1 < FAILURES_MAX {
+            command.failures += 1;
+        } else if !self.may_be_outage(&mut command, sense) {
             return command.finish(Err(Error::Medium(sense.to_string())));
         }
         command.reissued = true;

@@ -105,3 +105,45 @@ fn a_node_that_dies_while_it_replaces_a_sector_leaves_it_old_or_new_for_everyone
         });
     }
 }
+
+#[test]
+fn storage_behind_lio_that_fails_everything_for_a_second_costs_no_call_and_no_spare() {
+    on_volume(256 * MIB, async |rig| {
+        let second = std::time::Duration::from_secs(1);
+        let nodes = [rig.mount().await, rig.mount().await];
+        let work = async |name: usize| {
+            for round in 0..100 {
+                let make = async move |fs: &allmend_fs::Fs| {
+                    put(fs, fs.root(), &format!("{name}.{round}"), &noise(round, 9000)).await
+                };
+                let file = nodes[name % 2].run(make).await.unwrap();
+                assert!(
+                    nodes[1 - name % 2].run(async move |fs| contents(fs, file).await).await
+                        == noise(round, 9000)
+                );
+                allmend_env::sleep(second / 20).await;
+            }
+        };
+        let blips = async {
+            for _ in 0..4 {
+                allmend_env::sleep(second).await;
+                let error_sense = Some(0x02_0800);
+                rig.disk.set_faults(Faults {
+                    error_sense,
+                    read_error_rate: 1.0,
+                    write_error_rate: 1.0,
+                    ..Faults::default()
+                });
+                allmend_env::sleep(second).await;
+                rig.disk.set_faults(Faults::default());
+            }
+        };
+        tokio::join!(blips, futures::future::join_all((0..4).map(work)));
+        let layout = crate::growth::superblock(rig);
+        let table = rig.disk.peek(layout.remap_table_offset(), 512);
+        assert_eq!(
+            allmend_format::remap::RemapTable::read(table.first_chunk().unwrap(), layout.volume),
+            Some(Default::default())
+        );
+    });
+}
