@@ -28,3 +28,8 @@ That was not enough for the test. A node that had no path to some controller, an
 
 A registration for each controller beyond the second. With several controllers, one member sends one or two more commands every 2 s.
 A PREEMPT by hand no longer stops a node that uses only some of the controllers: use `allmend fence`.
+
+## The sentinel took a node's place
+
+Found by a tester (a model), and caused by this fix. With four controllers and a table without slack, the sentinel took the registrations of a node that was restarting, which then could not mount.
+A node that finds no room and nobody dead now takes back all but two. Test: `the_sentinel_gives_a_node_the_registrations_that_it_can_do_without`.

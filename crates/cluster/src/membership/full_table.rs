@@ -14,7 +14,11 @@ use crate::detection::knock::{knock, patience};
 use crate::liveness::registrant::register_key;
 use crate::liveness::silence::Port;
 use crate::sectors::slots;
+use crate::view::store;
 use crate::{Error, Result, Timing};
+
+/// How many registrations the sentinel keeps though a node needs one.
+const SENTINELS_MIN: usize = 2;
 
 /// Like [`register_key`], but it makes room if that can be done.
 pub(crate) async fn register_among_the_dead(
@@ -27,11 +31,25 @@ pub(crate) async fn register_among_the_dead(
             Err(Error::Disk(allmend_device::Error::TooManyRegistrations)) => {}
             outcome => return outcome,
         }
-        if !make_room(disk, superblock, timing).await? {
+        if !make_room(disk, superblock, timing).await? && !thin_out_sentinel(disk, superblock).await? {
             // Somebody else may have fenced the dead meanwhile.
             return register_key(disk, timing).await;
         }
     }
+}
+
+/// Takes back the registrations that the sentinel has taken because they were free. False if it has none.
+async fn thin_out_sentinel(disk: &Disk, superblock: &Superblock) -> Result<bool> {
+    let (roster, _) = store::read(disk, superblock, slots::Reading::Hint, crate::READ_PATIENCE).await?;
+    let (key, mut has_freed) = (roster.head.sentinel.0, false);
+    // A tool that has taken the reservation again writes under that key.
+    while roster.head.exclusive.is_none()
+        && disk.read_keys().await?.into_iter().filter(|it| *it == key).count() > SENTINELS_MIN
+        && disk.free_registration(key).await?
+    {
+        has_freed = true;
+    }
+    Ok(has_freed)
 }
 
 /// Takes a registration from some dead tenant. False if none has one.

@@ -921,6 +921,20 @@ fn a_farm_that_dies_with_a_full_table_of_registrations_can_mount_again() {
 }
 
 #[test]
+fn the_sentinel_gives_a_node_the_registrations_that_it_can_do_without() {
+    simulate(4, async || {
+        let farm = Farm::format_array(8, 4).await;
+        farm.paths.set(2);
+        farm.disk.set_faults(Faults { registrations_max: 8, ..Faults::default() });
+        for index in 0..3 {
+            farm.mount_all(index..index + 1).await;
+            sleep(ms(5000)).await;
+        }
+        assert_eq!(farm.members().len(), 3);
+    });
+}
+
+#[test]
 fn a_node_that_has_learnt_of_its_fence_stops_though_it_then_loses_the_disk() {
     simulate(8, async || {
         let farm = Farm::format_array(8, 2).await;
