@@ -245,6 +245,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 - [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
 - [A crash left synced blocks without checksums](bugs/a-crash-left-synced-blocks-without-sums.md)
+- [A lost write showed another user's bytes](bugs/a-lost-write-showed-anothers-bytes.md)
+- [The table of bad sectors had no copy](bugs/the-table-of-bad-sectors-had-no-copy.md)
 - [Pages that end in their own CRC32C look alike](bugs/pages-with-their-own-sums-look-alike.md)
 - [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)
 - [A job went on without the lock or the stores that it had inherited](bugs/a-job-outlived-an-inherited-lock.md)
@@ -253,6 +255,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A node that had just stopped read around its own write](bugs/a-stopped-node-read-around-its-own-write.md)
 - [A punch stored a garbled read, and gave it a checksum](bugs/a-punch-stored-a-garbled-read.md)
 - [A repair dropped a file's checksums, and showed another file's bytes](bugs/a-repair-dropped-every-sum-of-a-file.md)
+- [A thin disk stayed full for a minute after a fence](bugs/a-thin-disk-stayed-full-after-a-fence.md)
 - [A full thin disk raised no alert, and other faults of the operator's tools](bugs/small-faults-of-the-tools.md)
 - [A report of `fsck` left out files to restore, and named deleted ones](bugs/a-report-named-the-wrong-files.md)
 - [A lost write of an inode gave a small file's old bytes](bugs/a-lost-write-of-an-inode-gave-old-bytes.md)

@@ -2,7 +2,7 @@
 //!
 //! If a fenced node rejoins, its programs still have its files open, some of them without a name. The lock table keeps its
 //! pins, but can lose them with its keepers. So for a while no orphan is freed that the node can have heard of. A full ledger
-//! ends that for the files of which there is no pin, and a full volume for all. A full quota ends it for all but those that
+//! ends that for the files of which there is no pin, and a full volume for all. A full quota or thin disk ends it for all but those that
 //! were seen open.
 //! A file that is freed too soon fails its programs, loudly.
 
@@ -124,7 +124,10 @@ impl Allocator {
     /// Whether `file`, which is locked by `guard` and has just been found closed everywhere, must stay for now.
     pub(crate) async fn is_spared(&self, file: FileId, guard: &Guard) -> Result<bool> {
         let spared = &self.orphans.spared;
-        if !self.may_be_reopened(file) {
+        let is_wanted_by_disk = self.is_room_wanted()
+            && !spared.is_in_transit.get()
+            && !spared.were_open.borrow().contains(&file);
+        if is_wanted_by_disk || !self.may_be_reopened(file) {
             return Ok(false);
         } else if !spared.wanted.borrow_mut().remove(&file) {
             return Ok(true);

@@ -388,6 +388,31 @@ fn ten_nodes_fill_a_disk_that_has_a_volatile_cache_and_leave() {
 }
 
 #[test]
+fn a_deletion_makes_room_though_a_node_that_may_rejoin_has_just_died() {
+    on_thin_disk(1, async |rig, nodes| {
+        let mut config = Config::default();
+        config.cluster.rejoins = true;
+        let doomed = rig.mount_with(config).await;
+        doomed.run(async |fs| save(fs, "big", 12 * MIB).await.unwrap()).await;
+        rig.kill(&doomed);
+        sleep(2 * SECOND).await;
+        nodes[0].run(async |fs| expect_full(save(fs, "rest", 64 * MIB).await)).await;
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+        let replace = async |fs: &Fs| {
+            fs.unlink(fs.root(), b"big").await.unwrap();
+            let mut names = (0..).map(|number| format!("new{number}"));
+            for _ in 0..6 {
+                while let refused @ Err(_) = save(fs, &names.next().unwrap(), MIB).await {
+                    expect_full(refused);
+                    sleep(SECOND / 5).await;
+                }
+            }
+        };
+        nodes[0].run(replace).await;
+    });
+}
+
+#[test]
 fn a_write_that_is_refused_has_overwritten_nothing() {
     on_volume(64 << 30, async |rig| {
         let node = rig.mount().await;
