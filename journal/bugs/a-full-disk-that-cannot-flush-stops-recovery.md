@@ -18,6 +18,9 @@ A node whose write is refused now unmaps its place at once, which takes it out o
 What is left is a node that dies between a refusal and its UNMAP, with more in the cache than the survivors can spare, or with no survivor. Its own reserve would often do. But only its journal says where that lies,
 and nobody may act on the journal before a flush. To go on without one would let a node read the dead one's last overwrite, which the disk could then lose.
 
+A replay can do so safely if it first writes the journal's head back as it has read it. That was built, and undone: the failing test still failed, and so did a new one with no survivor. A mount flushes when it reads
+the view, long before any replay, and may not touch a journal whose node it has not fenced.
+
 ## Test
 
 In `crates/fs/tests/fs/thin_and_full.rs`, `ten_nodes_fill_a_disk_that_has_a_volatile_cache_and_leave` and `a_node_is_recovered_though_the_full_disk_has_cached_what_it_has_no_room_for` pass.

@@ -57,13 +57,7 @@ async fn replay_if(
     failpoint("journal.replay.begin").await;
     // Readable is not durable: a commit that the disk could still lose must not reach any home. Whoever has
     // written to this journal is fenced, so after one flush it stays as it is, even if the disk restarts.
-    match disk.flush().await {
-        Err(DiskError::NoSpace) => {
-            Box::pin(unmap_before_flush(&ring, superblock, &is_dead)).await?;
-            disk.flush().await?;
-        }
-        flushed => flushed?,
-    }
+    disk.flush().await?;
     ring.disk.complete_copy().await?;
     let session = disk.session();
     loop {
@@ -92,20 +86,6 @@ async fn replay_if(
         failpoint("journal.replay.after_close").await;
         return Ok(replayed);
     }
-}
-
-/// Gives the dead node's reserve to a thin disk that has no room for what it has cached.
-///
-/// Whatever the disk still loses, no replay will look at the free part of the ring, once the head that was read is durable.
-async fn unmap_before_flush(
-    ring: &Ring,
-    superblock: &Superblock,
-    is_dead: impl Fn(NodeId) -> bool,
-) -> Result<()> {
-    let Some(pass) = read_pass(ring, superblock, BlockAddr(0), is_dead).await? else { return Ok(()) };
-    reached("a flush used a dead node's reserve");
-    ring.write_head(pass.head).await?;
-    ring.unmap_all(pass.free).await
 }
 
 /// What one read of the ring has found.

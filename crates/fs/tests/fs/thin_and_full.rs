@@ -315,25 +315,21 @@ fn a_small_hole_can_be_punched_across_the_end_of_a_larger_one() {
 }
 
 /// A node dies while the full disk's cache holds about half of so many `writes` that it has refused.
-async fn die_behind_refused_writes(rig: &Rig, node: &Node, writes: usize) {
-    rig.disk.set_faults(Faults { write_cache_us: 500, ..Faults::default() });
-    fill(rig, node).await;
-    node.run(async |fs| fs.sync().await.unwrap()).await;
-    // That commit may have used some of the reserve, and left a little of it over.
-    rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
-    // They stand for refused data. Whether one stays in the cache is a matter of chance.
-    let refused_writes = async move |fs: &Fs| {
-        for offset in (63 << 30..).step_by(4096).take(writes) {
-            fs.cluster().disk().write(offset, vec![1; 512].into()).await.unwrap_err();
-        }
-    };
-    node.run(refused_writes).await;
-    rig.kill(node);
-}
-
 fn recover_behind_refused_writes(writes: usize) {
     on_thin_disk(2, async |rig, nodes| {
-        die_behind_refused_writes(rig, &nodes[0], writes).await;
+        rig.disk.set_faults(Faults { write_cache_us: 500, ..Faults::default() });
+        fill(rig, &nodes[0]).await;
+        nodes[0].run(async |fs| fs.sync().await.unwrap()).await;
+        // That commit may have used some of the reserve, and left a little of it over.
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes());
+        // They stand for refused data. Whether one stays in the cache is a matter of chance.
+        let refused_writes = async move |fs: &Fs| {
+            for offset in (63 << 30..).step_by(4096).take(writes) {
+                fs.cluster().disk().write(offset, vec![1; 512].into()).await.unwrap_err();
+            }
+        };
+        nodes[0].run(refused_writes).await;
+        rig.kill(&nodes[0]);
         delete_and_go_on(&nodes[1]).await;
     });
 }
@@ -347,14 +343,6 @@ fn a_node_is_recovered_though_the_full_disk_has_cached_what_it_has_no_room_for()
 fn a_node_is_recovered_though_the_full_disk_has_cached_more_than_the_survivors_reserves() {
     allmend_env::known_bug("a-full-disk-that-cannot-flush-stops-recovery", "nothing waits for long", || {
         recover_behind_refused_writes(256)
-    });
-}
-
-#[test]
-fn without_survivors_the_dead_nodes_own_reserve_makes_room_for_that() {
-    on_thin_disk(1, async |rig, nodes| {
-        die_behind_refused_writes(rig, &nodes[0], 16).await;
-        delete_and_go_on(&rig.mount().await).await;
     });
 }
 
