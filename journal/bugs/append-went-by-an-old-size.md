@@ -23,6 +23,9 @@ For the offset of an append that another node's has overtaken. Its bytes go to t
 - The call cannot be made to start again: `fuse_dev_do_write` refuses the restart codes as a reply's error.
 - `fuse_file_llseek` answers `SEEK_CUR` without a request. A seek by the node on a copy of the descriptor would race with the program's next call.
 
+So an overtaken append has a wrong offset or fails, however slowly the node goes. To fail it with `EINTR` was tried, in "Try to refuse a punch beside another thread's mapping, and an overtaken append".
+The test below then passed, since Rust's library calls again. But two shells that each appended 1,000 lines to one log got 997 errors. It was taken out.
+
 ## Test
 
 `exactness::appends::an_append_goes_by_the_size_that_another_node_has_cut_the_file_to`. For the rest, `the_offset_after_an_overtaken_append_is_its_end` there.

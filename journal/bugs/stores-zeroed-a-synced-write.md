@@ -43,6 +43,9 @@ The errors, in the hope that the puncher would take the page between two of them
 
 The faulting thread unlocks the page itself, and has it again before the puncher has woken.
 
+To refuse the punch if another thread has had pages of a file that can be mapped for stores, in "Try to refuse a punch beside another thread's mapping, and an overtaken append".
+The node cannot tell who will store, or where. So programs that only load beside a punch got `EOPNOTSUPP`, and so did one that stores elsewhere in the file: `punches_and_faults_in_two_files_do_not_stop_two_nodes` and `stores_beside_every_kind_of_drop_fail_no_sync` failed. It was taken out.
+
 Not built: giving the old bytes to a page on which the puncher sleeps, and hiding the hole from everybody until it has left. The node cannot tell on which page a thread sleeps, nor whether it is still in that call.
 A wrong guess would leave the old bytes in the file after the punch had returned, which is worse.
 

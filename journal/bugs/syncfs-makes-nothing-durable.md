@@ -40,6 +40,8 @@ Every way to keep a plain mount failed, on Linux 7.3:
 | A plain mount of a `fuseblk`'s connection | `ENOTCONN`. |
 | A *relay*: an empty `fuseblk` beside the volume, mounted nowhere | It was the first fix. It heard `sync` and never `syncfs`, and gave up after 100 s with nothing durable. "Mount on a loop device, so that syncfs reaches the node" took it out. |
 
+For stores there is no slower way either. Neither the store nor the `sync` sends a request that it waits for, so both can end while the node is paused. Only to refuse shared mappings on such mounts would end that.
+
 The relay had been preferred because a paused node holds up the unmount of a `fuseblk`. That costs time, and [the watchdog now ends it](the-last-unmount-waited-for-ever.md). A `syncfs` that confirms nothing costs data.
 
 ## Test

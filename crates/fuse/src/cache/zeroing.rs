@@ -41,7 +41,7 @@ impl Readers {
     }
 
     /// All the threads outside our PID namespace have the id 0.
-    pub fn include_other_than(&self, thread: u32) -> bool {
+    fn include_other_than(&self, thread: u32) -> bool {
         self.are_several.get() || self.first.get().is_some_and(|first| first != thread || first == 0)
     }
 }

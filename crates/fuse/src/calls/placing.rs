@@ -105,11 +105,6 @@ impl Adapter {
                 Some(call) if write.is_appender || open.is_shared.get() => Part::First(call.bytes_to_come),
                 _ => Part::First(0),
             };
-            if at == WriteAt::End && write.is_appender {
-                // Only another call gets another offset from the kernel.
-                let is_written = self.write_at(&writing, WriteAt::EndAt(offset), part).await?;
-                return is_written.then_some(true).ok_or(Errno::INTR);
-            }
             if self.write_at(&writing, at, part).await? {
                 return Ok(at != WriteAt::Offset(offset));
             }

@@ -306,10 +306,6 @@ impl Adapter {
         failpoint("fuse.allocate.begin").await;
         let must_confirm = self.is_by_ring_worker(&open, request.header.thread);
         let punches = !matches!(how, Allocate::Reserve { .. });
-        if punches && file.is_mapped() && file.pages().readers.include_other_than(request.header.thread) {
-            // That thread could see the hole and store to it, before the kernel clears its pages.
-            return Err(Errno::OPNOTSUPP);
-        }
         if file.is_mapped() && !keep_size {
             Box::pin(self.cache.clear_strays(file, end, request.header.thread)).await;
         }
