@@ -193,6 +193,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A hung controller held up calls that had nothing to do with it](bugs/a-hung-controller-held-up-bystanders.md)
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md)
+- [The searches for holders of removed files starved a farm on one machine](bugs/searches-for-holders-starved-the-farm.md)
 - [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bugs/a-rename-between-two-links-can-be-refused.md)
 - [A dead mount calls file handles stale](bugs/a-dead-mount-calls-handles-stale.md)

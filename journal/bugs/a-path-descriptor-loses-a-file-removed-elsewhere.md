@@ -47,4 +47,4 @@ and `a_working_directory_that_another_node_removes_stays_until_its_job_ends_thou
 ## Cost
 
 A sweep of files that another node has ever asked for sends a message to every node. It then pauses for 10 ms a member, up to 2 s, so on 64 nodes space comes back up to 0.64 s later, and a node gets at most 100 questions a second.
-While others delete files that its kernel knows, a node spends about a tenth of a core on the search, and more if one search takes over 30 ms. None of this was measured.
+The searches [cost far more than was thought](searches-for-holders-starved-the-farm.md), until they were made rare.

@@ -328,6 +328,23 @@ fn a_descriptor_that_only_holds_a_path_keeps_a_file_that_another_node_removes() 
 }
 
 #[test]
+fn a_removed_file_that_was_only_cached_starts_no_search_for_its_holders() {
+    if !crate::common::has_linux([6, 18]) {
+        return allmend_env::skipped("a kernel drops inodes on request from Linux 6.18");
+    }
+    let farm = Farm::new(2);
+    farm.node(1).set_failpoints("fuse.holders.search sleep:1");
+    for _ in 0..4 {
+        farm.shell("echo pixels > 0/frame; cat 1/frame; rm 0/frame");
+        wait_until("the file to be freed", || farm.node(0).counter("/fs/orphans") == 0);
+    }
+    // A node that reads a `FORGET` late searches all the same.
+    let searches = farm.node(1).log().matches("failpoint fuse.holders.search").count();
+    assert!(searches <= 2, "{searches} searches for 4 files");
+    farm.finish();
+}
+
+#[test]
 fn a_working_directory_that_another_node_removes_stays_until_its_job_ends_though_it_is_watched() {
     let farm = Farm::new(2);
     fs::create_dir(farm.path(0, "dir")).unwrap();

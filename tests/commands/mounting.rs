@@ -166,9 +166,8 @@ fn no_call_finds_the_bare_directory_while_a_node_is_killed_and_mounted_again() {
     let farm = Farm::new(1);
     let (root, file) = (farm.node(0).root().to_owned(), farm.path(0, "file"));
     File::create(&file).unwrap().sync_all().unwrap();
-    let release = rustix::system::uname().release().to_string_lossy().into_owned();
-    if release.split(['.', '-']).take(2).map(|number| number.parse::<u32>().unwrap()).lt([6, 5]) {
-        allmend_env::skipped(&format!("Linux {release} cannot mount beneath another mount"));
+    if !crate::common::has_linux([6, 5]) {
+        allmend_env::skipped("a mount beneath another takes Linux 6.5");
         return farm.finish();
     }
     std::thread::scope(|scope| {

@@ -49,8 +49,13 @@ pub fn wait_until(what: &str, mut check: impl FnMut() -> bool) {
 
 /// Whether a node lets this machine's kernel remember that a name is absent, which takes Linux 6.5.
 pub fn keeps_absences() -> bool {
+    has_linux([6, 5])
+}
+
+/// Whether this machine's kernel is of that version, or later.
+pub fn has_linux(version: [u32; 2]) -> bool {
     let release = rustix::system::uname().release().to_string_lossy().into_owned();
-    Vec::from_iter(release.split(['.', '-']).map_while(|part| part.parse::<u32>().ok()).take(2)) >= vec![6, 5]
+    release.split(['.', '-']).map_while(|part| part.parse::<u32>().ok()).take(2).ge(version)
 }
 
 pub fn cores() -> usize {

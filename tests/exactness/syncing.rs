@@ -16,9 +16,7 @@ use crate::common::{Farm, Mapping, Node, Setup, contents, wait_until};
 
 /// Whether root's mounts should hear of `sync` on this machine. If not, the test counts as skipped.
 fn can_hear_syncs() -> bool {
-    let release = rustix::system::uname().release().to_string_lossy().into_owned();
-    let version: Vec<u32> = release.split(['.', '-']).map_while(|part| part.parse().ok()).take(2).collect();
-    let can = version >= vec![6, 18]
+    let can = crate::common::has_linux([6, 18])
         && File::open("/dev/loop-control").is_ok()
         && fs::read_to_string("/proc/self/uid_map").unwrap().contains("4294967295");
     if !can {
