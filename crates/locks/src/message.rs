@@ -180,6 +180,8 @@ pub(crate) enum Call {
     Writer(Key),
     /// Which node has last given it up after such a grant, if you remember?
     LastWriter(Key),
+    /// This request has waited for one silent reader after another. Let nobody pass it any more.
+    Overdue(Key, Ticket),
 }
 
 /// The answer to a [`Call`].
@@ -242,6 +244,7 @@ impl Call {
             Self::Report(..) => "report",
             Self::IsVoid(_) => "is_void",
             Self::Census(..) => "census",
+            Self::Overdue(..) => "overdue",
             Self::Present => "roll_call",
             Self::InUse(_) | Self::Writer(_) | Self::LastWriter(_) => "pins",
             Self::Pins(_) | Self::HasPin(_) | Self::IsInUse(_) | Self::LingeringPins(_) => "pins",

@@ -295,6 +295,10 @@ impl Node {
                 long_waits
             });
             long_waits.into_iter().for_each(|wait| self.report(wait));
+            for (keeper, call) in self.with(|state| state.cache.complaints(&mut state.post)) {
+                let node = self.clone();
+                self.run(async move { drop(node.call(keeper, call).await) });
+            }
         }
     }
 

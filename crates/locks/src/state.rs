@@ -136,6 +136,7 @@ impl State {
             Call::Writer(key) => keeper.writer(post, key).map(|(epoch, nodes)| Reply::Pins(epoch, nodes)),
             Call::LastWriter(key) => (keeper.writer(post, key))
                 .map(|(epoch, _)| Reply::Pins(epoch, Vec::from_iter(post.last_writers.get(key)))),
+            Call::Overdue(key, ticket) => keeper.hasten(post, from, key, ticket).map(|()| Reply::Present),
             Call::Present => Some(Reply::Present),
             Call::InUse(partition) => keeper.in_use(partition).map(Reply::InUse),
             Call::IsVoid(key) => Some(Reply::IsVoid(cache.downconvert_if_void(post, key))),

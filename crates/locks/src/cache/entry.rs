@@ -114,12 +114,21 @@ pub(super) struct Asking {
     /// How many ticks it has been open for.
     pub ticks: u32,
     pub obstacle: Obstacle,
+    /// Those who were suspects when it was first stalled, and still are.
+    pub first_suspects: Option<Vec<NodeId>>,
     /// Whether a keeper has spoken of it as granted, though the grant has not come.
     pub listed: bool,
     /// A recall that overtook the grant.
     pub recall: Option<(Epoch, Recall)>,
     /// A grant that came in the middle of a downconvert, which has to end first.
     pub grant: Option<(Epoch, Grant)>,
+}
+
+impl Asking {
+    /// Whether it is a writer's that has outlasted the silent nodes that first stalled it, only to meet another.
+    pub(super) fn is_overdue(&self) -> bool {
+        self.obstacle.stalled && self.first_suspects.as_ref().is_some_and(Vec::is_empty)
+    }
 }
 
 /// A lock's way out of this node.

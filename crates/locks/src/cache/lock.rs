@@ -4,6 +4,7 @@
 //! downconverted. Whenever a keeper seems to be mistaken, the answer is the same: a release that states
 //! what the node has now.
 
+use allmend_cluster::Standing;
 use allmend_env::reached;
 use allmend_format::NodeId;
 use bytes::Bytes;
@@ -12,7 +13,9 @@ use super::entry::{Asking, Entry, Giving, Outcome, Step, Traffic, Want};
 use super::{Books, Job};
 use crate::VALUE_BYTES_MAX;
 use crate::key::{Key, Level, Mode};
-use crate::message::{Epoch, Grant, Message, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge};
+use crate::message::{
+    Call, Epoch, Grant, Message, Obstacle, Recall, Request, Ticket, ToHolder, ToKeeper, Urge,
+};
 use crate::placement::Partition;
 use crate::post::{Pace, Post};
 
@@ -301,7 +304,8 @@ impl Lock<'_> {
             Some(asked) => {
                 self.entry.turn_away(Outcome::Refused, |want| !want.patient && want.mode >= asked);
                 // Our own readers, too, pass a writer that waits on a silent node.
-                self.first_needy(|want| want.mode < asked)
+                let may_pass = !self.entry.asking().is_some_and(Asking::is_overdue);
+                self.first_needy(|want| may_pass && want.mode < asked)
             }
         };
         want.into_iter().for_each(|want| self.request(want.mode, want.urge));
@@ -326,8 +330,15 @@ impl Lock<'_> {
         self.post.stats.requests.entry(self.key.space).or_default()[mode as usize] += 1;
         let request = Request { ticket: self.books.last_ticket, mode, urge };
         let obstacle = Obstacle { node: self.post.first_keeper(self.partition), stalled: false };
-        self.traffic().asking =
-            Some(Asking { request, ticks: 0, obstacle, listed: false, recall: None, grant: None });
+        self.traffic().asking = Some(Asking {
+            request,
+            ticks: 0,
+            obstacle,
+            first_suspects: None,
+            listed: false,
+            recall: None,
+            grant: None,
+        });
         self.tell(Pace::Urgent, ToKeeper::Request(request));
     }
 
@@ -338,6 +349,17 @@ impl Lock<'_> {
             .map(|waiter| waiter.want)
             .filter(among)
             .find(|want| !self.entry.level.covers(want.mode))
+    }
+
+    /// Says whether the open request is overdue, and to whom. That is said again and again, since a new keeper does not inherit it.
+    pub(super) fn complaint(&mut self) -> Option<(NodeId, Call)> {
+        let (asking, placement) = (self.entry.traffic.as_mut()?.asking.as_mut()?, &self.post.placement);
+        let is_suspect = |node: &NodeId| placement.standing(*node) == Some(Standing::Suspect);
+        // Any other silent node is in the way only by an exclusive lock, which nobody passes.
+        asking.obstacle.node.filter(|it| asking.request.mode == Mode::Exclusive && is_suspect(it))?;
+        asking.first_suspects.get_or_insert_with(|| placement.members().collect()).retain(is_suspect);
+        let keeper = self.post.first_keeper(self.partition).filter(|_| asking.is_overdue())?;
+        Some((keeper, Call::Overdue(self.key, asking.request.ticket)))
     }
 
     /// Repeats the open request, if it has not been granted.

@@ -1,7 +1,7 @@
 //! The first keeper's decisions: who gets a lock next, and who is asked to give it back.
 //!
 //! It grants only what conflicts with nothing in the table. Requests are served in order, except that
-//! all queued readers go together, and that anyone passes a request which waits on a silent node.
+//! all queued readers go together, and that anyone passes a request which waits on a silent node, until it is overdue.
 //! Nothing here is copied to the other keepers; after a takeover, requesters and holders say it again.
 
 use std::collections::VecDeque;
@@ -63,11 +63,17 @@ struct Waiter {
     request: Request,
     /// Whether a suspected or dead node is in its way.
     stalled: bool,
+    /// Whether it has waited for one after another. Among many readers some may always be dead, so it must stop yielding to them.
+    is_overdue: bool,
     /// How many later requests have gone ahead of it.
     passed: u8,
 }
 
 impl Waiter {
+    fn keeps_its_turn(&self) -> bool {
+        !self.stalled || self.is_overdue
+    }
+
     /// Whether `holding` is in its way. A silent node's shared locks end with its lease, but its exclusive
     /// ones only with its replay.
     fn is_blocked_by(&self, holding: &Holding, placement: &Placement) -> bool {
@@ -114,6 +120,15 @@ impl Arbiter {
                 lock.queue.sticky = sticky.then_some(from);
             }
             ToKeeper::Sticky(..) => {}
+        });
+    }
+
+    pub(crate) fn hasten(&mut self, replica: &mut Replica, post: &mut Post, of: (NodeId, Ticket), key: Key) {
+        self.decide(replica, post, key, |lock| {
+            for waiter in lock.queue.waiters.iter_mut().filter(|it| (it.node, it.request.ticket) == of) {
+                reached("a writer stopped letting readers pass");
+                waiter.is_overdue = true;
+            }
         });
     }
 
@@ -193,7 +208,7 @@ impl Lock<'_> {
                 self.replica.tell(self.post, creator, self.key, news);
             }
         }
-        let waiter = Waiter { node, request, stalled: false, passed: 0 };
+        let waiter = Waiter { node, request, stalled: false, is_overdue: false, passed: 0 };
         match self.queue.waiters.iter().position(|waiter| waiter.node == node) {
             None => self.queue.join(waiter),
             Some(place) if self.queue.waiters[place].request.ticket < request.ticket => {
@@ -314,9 +329,9 @@ impl Lock<'_> {
         }
     }
 
-    /// The place of the waiter whose turn it is: the first that is not stalled.
+    /// The place of the waiter whose turn it is: the first that does not let others pass.
     fn next_place(&self) -> Option<usize> {
-        self.queue.waiters.iter().position(|waiter| !waiter.stalled)
+        self.queue.waiters.iter().position(Waiter::keeps_its_turn)
     }
 
     /// Takes the next waiter off the queue if nothing blocks it. With a reader go all other readers.
@@ -406,7 +421,7 @@ impl Lock<'_> {
     /// What the waiter whose turn it is needs of the holders, as urgently as anyone behind it does.
     fn recall_for_next(&self) -> Option<Recall> {
         let mut moving =
-            self.queue.waiters.iter().filter(|waiter| !waiter.stalled).map(|waiter| waiter.request);
+            self.queue.waiters.iter().filter(|waiter| waiter.keeps_its_turn()).map(|waiter| waiter.request);
         let next = moving.next()?;
         let urge = moving.map(|request| request.urge).fold(next.urge, Urge::max);
         Some(Recall { keep: next.mode.tolerates(), urge })

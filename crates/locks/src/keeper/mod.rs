@@ -224,6 +224,13 @@ impl Keeper {
         }
     }
 
+    /// Handles [`Call::Overdue`](crate::message::Call::Overdue), if this node decides on `key`.
+    pub(crate) fn hasten(&mut self, post: &mut Post, from: NodeId, key: Key, ticket: Ticket) -> Option<()> {
+        let (arbiter, replica) = self.shares[post.placement.partition_of(key).index()].deciding()?;
+        arbiter.hasten(replica, post, (from, ticket), key);
+        Some(())
+    }
+
     /// Handles a change from the keeper before this one.
     pub(crate) fn copy(&mut self, post: &mut Post, key: Key, epoch: Epoch, change: Change) {
         let partition = post.placement.partition_of(key);

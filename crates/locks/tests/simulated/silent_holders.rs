@@ -100,3 +100,35 @@ fn the_watermark_passes_a_key_that_stays_in_use_but_not_one_that_is_yet_to_be_cr
         until(|| withheld.iter().all(|wait| wait.is_finished())).await;
     });
 }
+
+async fn keep_reading(node: Rc<Node>) {
+    while let Ok(guard) = node.locks.lock(key(1), Shared).await {
+        drop(node.enter(guard));
+        sleep(ms(20)).await;
+    }
+}
+
+#[test]
+fn a_writer_gets_its_turn_though_some_reader_is_always_dead() {
+    story(16, async |farm, nodes| {
+        nodes.iter().for_each(|node| drop(node.run(keep_reading)));
+        sleep(ms(100)).await;
+        let replace_for_ever = async {
+            for host in nodes[1..].iter().map(|node| node.host).cycle() {
+                host.kill();
+                let mount = farm.mount(host);
+                host.spawn(async move { keep_reading(mount.await.unwrap()).await });
+                sleep(ms(230)).await;
+            }
+        };
+        let write = async {
+            sleep(ms(300)).await;
+            timeout(ms(5000), nodes[0].lock(key(1), Exclusive)).await
+        };
+        tokio::select! {
+            biased;
+            () = replace_for_ever => {}
+            writer = write => assert!(writer.is_ok(), "it has starved"),
+        }
+    });
+}
