@@ -1,6 +1,6 @@
 # A polled directory jams on a slow network
 
-**Fixed for updates and for removals of files. Open for the other calls that an owner runs itself.** No answer is wrong. Found by a benchmark.
+**Fixed for updates, and for removals and moves of files. Open for the other calls that an owner runs itself.** No answer is wrong. Found by a benchmark.
 
 [On 16 machines](../decisions/many-machines.md), 64 warm nodes ran `farm` at 40,000 operations a second, with round trips of 3 to 6 ms. After 12 s the hottest `frames/` fell from 200 creates and renames a second to about 60.
 Its calls waited for up to 18.5 s on every machine, while the other directories went on. The rate came back by itself after 14 s. No lock was waited for long enough to be logged. A machine's power was cut in that run, but 3 s after the jam had begun.
@@ -52,7 +52,11 @@ Such a call now fetches its file again, and joins the next convoy.
 `fs/tests/fs/owners/jams.rs` has 192 jobs, with round trips of 24 ms. Without the fix the longest create waited for 4.8 s and the longest removal for 4.7 s. The limit is 1.15 s, and a create now takes at most 0.17 s.
 The runs on 16 machines were not repeated, so the second jam's cause is still only inferred.
 
+## Moves
+
+A move of the owner's file into another directory was still confirmed alone, and so was each rename to a name of its own, as when jobs claim frames. All calls on files that replace none now share the convoy of the removals.
+Each fetches its other directory first, as it does its file. `and_so_are_moves_that_it_makes_into_another_directory` failed before.
+
 ## What is left
 
-A forwarded call that no convoy takes is still confirmed alone, such as a move of the owner's file into another directory. That does not feed on itself, but it allows the directory only one such call in a round trip.
-`and_so_are_moves_that_it_makes_into_another_directory` is expected to fail.
+A forwarded call that no convoy takes is still confirmed alone: one that moves or removes a directory, exchanges two names, or replaces a file in another directory. That does not feed on itself, but it allows the directory only one such call in a round trip.

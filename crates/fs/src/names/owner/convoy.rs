@@ -1,4 +1,4 @@
-//! Convoys: the forwarded renames onto one name, or the forwarded removals of files from one directory, made together.
+//! Convoys: the forwarded renames onto one name, or all of a directory's forwarded calls on files that replace none, made together.
 //!
 //! A rename must have the file that it replaces, which that name's readers keep taking away, and each must be confirmed under its
 //! locks. One at a time, that is several round trips and three disk writes for every rename. So the owner takes the locks
@@ -12,6 +12,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use allmend_env as env;
+use allmend_format::inode::FileKind;
 use allmend_locks::Mode;
 use futures::future::join_all;
 use tokio::sync::oneshot;
@@ -22,24 +23,30 @@ use super::pending_request::Order;
 use crate::inode::tree::Tree;
 use crate::inode::{Name, Provisional};
 use crate::names::entries::Target;
-use crate::names::scope::Origin;
+use crate::names::scope::{Origin, Scope};
 use crate::space::Reservation;
 use crate::{Fs, Interrupt, Lock, Rename, Renamed, Result, interrupt};
 
 /// The most calls in one convoy. The owner does nothing else while it makes them.
 const CONVOY_MAX: usize = 32;
 
-/// A removal counts as a rename onto this, which no entry can be called.
+/// Names the convoy of the calls that replace no file. No entry can be called so.
 const NOWHERE: &[u8] = b"/";
 
 /// The calls that wait for each name's next convoy. A name is listed for as long as a task is leading them.
 #[derive(Default)]
 pub struct Convoys(RefCell<BTreeMap<Name, Vec<Member>>>);
 
+/// The name that a call takes away, and any that it gives.
+pub(super) struct Change {
+    pub from: Name,
+    pub to: Option<(Name, Rename)>,
+}
+
 struct Member {
     id: CallId,
-    from: Box<[u8]>,
-    /// What that name is thought to stand for.
+    change: Change,
+    /// What its first name is thought to stand for.
     source: Target,
     caller: Credentials,
     interrupt: Interrupt,
@@ -47,27 +54,42 @@ struct Member {
 }
 
 impl Fs {
-    /// Has a convoy rename `source`, which is no directory, within the directory of call `id`, or else remove it. If that returns the files, the
+    /// Has a convoy in the directory of call `id` rename or remove `source`, which is no directory. If that returns the files, the
     /// change is durable. Otherwise nothing has changed.
     pub(super) async fn join_convoy(
         &self,
         id: CallId,
-        (from, to): (&[u8], Option<&[u8]>),
+        change: Change,
         source: Target,
         caller: &Credentials,
     ) -> Result<Option<Renamed>> {
-        let (name, (made, outcome)): (Name, _) = ((id.dir, to.unwrap_or(NOWHERE).into()), oneshot::channel());
+        let (made, outcome) = oneshot::channel();
         let (caller, interrupt) = (caller.clone(), interrupt::current());
-        let lead = |name: &Name| {
-            env::spawn(self.strong().lead_convoys(name.clone()));
-            Vec::new()
-        };
-        let member = Member { id, from: from.into(), source, caller, interrupt, made };
-        self.directories.convoys.0.borrow_mut().entry(name).or_insert_with_key(lead).push(member);
+        self.line_up(Member { id, change, source, caller, interrupt, made });
         let Ok(renamed) = outcome.await else { return interrupt::check().map(|()| None) };
         env::failpoint("fs.update.owner_before_durable").await;
         self.journal.durable(self.journal.last()).await?;
         Ok(Some(renamed))
+    }
+
+    fn line_up(&self, member: Member) {
+        let lead = |name: &Name| {
+            env::spawn(self.strong().lead_convoys(name.clone()));
+            Vec::new()
+        };
+        let name = self.convoy_for(&member);
+        self.directories.convoys.0.borrow_mut().entry(name).or_insert_with_key(lead).push(member);
+    }
+
+    fn convoy_for(&self, Member { id, change, .. }: &Member) -> Name {
+        match &change.to {
+            Some((to @ (dir, name), Rename::Replace))
+                if *dir == id.dir && self.directories.hints.guess(*dir, name).is_some() =>
+            {
+                to.clone()
+            }
+            _ => (id.dir, NOWHERE.into()),
+        }
     }
 
     /// It goes on if this node ceases to be the owner. Those who are waiting would else be run here all the same, one at a time.
@@ -85,15 +107,16 @@ impl Fs {
         let mut scope = self.lock_names(provisional, [(*dir, &**to); 2], origin).await?;
         let mut members = Vec::new();
         for member in self.next_convoy(name) {
-            // The directory is locked already, so no file may be waited for.
-            let file = member.source.file;
-            let Some(guard) = self.locks.lock_cached(Lock::File(file).key(), Mode::Exclusive) else {
-                continue;
-            };
-            let Ok(source) = provisional.load_exclusive(file, guard).await else { continue };
-            if !source.is_prepared() && source.kind() == member.source.kind {
-                source.names.changed();
-                scope.inodes.push(source);
+            let Member { change: Change { from, to }, source, .. } = &member;
+            let dirs = [from.0, to.as_ref().map_or(from.0, |(name, _)| name.0)];
+            let mut is_complete =
+                scope.find(source.file).is_none() && self.add_at_once(provisional, &mut scope, *source).await;
+            for file in dirs.into_iter().filter(|other| other != dir) {
+                let other = Target { file, kind: FileKind::Directory };
+                is_complete = is_complete && self.add_at_once(provisional, &mut scope, other).await;
+            }
+            if is_complete {
+                scope.inode(source.file).names.changed();
                 members.push(member);
             }
         }
@@ -112,16 +135,24 @@ impl Fs {
                 member.interrupt.raise();
                 continue;
             }
-            let names = [(*dir, &*member.from), (*dir, &**to)];
+            let Change { from, to: new } = &member.change;
+            let second = new.as_ref().map_or(name, |(name, _)| name);
+            let names = [from, second].map(|(dir, name)| (*dir, &**name));
             for (index, (dir, name)) in names.into_iter().enumerate() {
                 scope.targets[index] = Tree::of(self, scope.inode(dir)).find(name).await?;
             }
+            // Only the file under the convoy's own name has been locked to be replaced.
+            if second != name && scope.targets[1].is_some() {
+                self.directories.hints.note(second.0, &second.1, scope.targets[1]);
+                if self.convoy_for(&member) != *name {
+                    self.line_up(member);
+                }
+                continue;
+            }
             let (order, caller) = (order.map(|order| (member.id, order)), &member.caller);
             let call = async {
-                if **to != *NOWHERE {
-                    return self
-                        .rename_locked(&scope, names, (Rename::Replace, None), caller, &space, order)
-                        .await;
+                if let Some((_, rule)) = new {
+                    return self.rename_locked(&scope, names, (*rule, None), caller, &space, order).await;
                 }
                 let moved = self.remove_locked(&scope, names[0], false, caller, &space, order).await?;
                 Ok(Renamed { moved, other: None })
@@ -133,6 +164,20 @@ impl Fs {
             }
         }
         Ok(())
+    }
+
+    /// Sees that `scope` has `wanted`, with no link in doubt. The directory is locked already, so nothing may be waited for.
+    async fn add_at_once(&self, provisional: &Provisional<'_>, scope: &mut Scope<2>, wanted: Target) -> bool {
+        if scope.find(wanted.file).is_none()
+            && let Some(guard) = self.locks.lock_cached(Lock::File(wanted.file).key(), Mode::Exclusive)
+        {
+            scope.inodes.extend(provisional.load_exclusive(wanted.file, guard).await.ok());
+        }
+        scope.find(wanted.file).is_some_and(|inode| {
+            !inode.is_prepared()
+                && inode.kind() == wanted.kind
+                && (!wanted.is_directory() || inode.expect_directory().is_ok())
+        })
     }
 
     fn next_convoy(&self, name: &Name) -> Vec<Member> {

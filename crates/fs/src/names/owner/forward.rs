@@ -12,6 +12,7 @@ use allmend_format::{FileId, NodeId};
 use allmend_locks::Mode;
 use serde::{Deserialize, Serialize};
 
+use super::convoy::Change;
 use super::credentials::{Credentials, Query};
 use super::pending_request::{Order, PendingRequest};
 use super::reading::Reading;
@@ -73,13 +74,14 @@ enum Reply {
 type Request = (CallId, Call<'static>, Option<Target>, Credentials);
 
 impl Call<'_> {
-    /// The name that it takes away and any that it gives, if a convoy could make it.
-    fn for_convoy(&self) -> Option<(&[u8], Option<&[u8]>)> {
+    /// What it does, if a convoy could make it.
+    fn for_convoy(&self) -> Option<Change> {
+        let own = |(dir, name): &(FileId, Cow<[u8]>)| (*dir, (**name).into());
         match self {
-            Self::Remove { name: (_, name), is_directory: false } => Some((name, None)),
-            Self::Rename { names: [(from_dir, from), (to_dir, to)], rule: Rename::Replace, .. } => {
-                (from_dir == to_dir).then_some((from, Some(to)))
-            }
+            Self::Remove { name, is_directory: false } => Some(Change { from: own(name), to: None }),
+            Self::Rename {
+                names: [from, to], rule: rule @ (Rename::Replace | Rename::NoReplace), ..
+            } => Some(Change { from: own(from), to: Some((own(to), *rule)) }),
             _ => None,
         }
     }
@@ -226,8 +228,11 @@ impl Fs {
                 // The file is fetched with nothing else held, so that the calls which queue for one name fetch theirs side
                 // by side.
                 drop(self.locks.lock(key, Mode::Exclusive).await?);
-                let Some(names) = call.for_convoy().filter(|_| !source.is_directory()) else { break };
-                if let Some(renamed) = self.join_convoy(id, names, source, caller).await? {
+                let Some(change) = call.for_convoy().filter(|_| !source.is_directory()) else { break };
+                for (other, _) in call.names().iter().filter(|(dir, _)| *dir != id.dir) {
+                    drop(self.take_lock(Lock::File(*other).key(), Mode::Exclusive).await?);
+                }
+                if let Some(renamed) = self.join_convoy(id, change, source, caller).await? {
                     return Ok(renamed);
                 }
                 if self.locks.lock_cached(key, Mode::Exclusive).is_some() {

@@ -96,23 +96,21 @@ fn so_are_removals_that_the_owner_makes() {
 
 #[test]
 fn and_so_are_moves_that_it_makes_into_another_directory() {
-    allmend_env::known_bug("a-polled-directory-jams-on-a-slow-network", "a call has waited", || {
-        on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
-            let (askers, dir) = polled_directory(rig).await;
-            let work = |(index, asker): (usize, &Node)| {
-                asker.run(async move |fs| {
-                    let own = mkdir(fs, fs.root(), &index.to_string()).await;
-                    find(fs, dir, "c").await;
-                    let job = async |job: usize| {
-                        let (name, began) = ((index * JOBS + job).to_string().into_bytes(), now());
-                        assert!(fs.find_target(dir, &name).await.flatten().is_some());
-                        fs.rename(dir, &name, own, &name, Rename::Replace).await.unwrap();
-                        began.elapsed()
-                    };
-                    join_all((0..JOBS).map(job)).await
-                })
-            };
-            assert_no_jam(join_all(askers.iter().enumerate().map(work)).await);
-        });
+    on_volume_with_slots(1, 8, 1024 * MIB, async |rig| {
+        let (askers, dir) = polled_directory(rig).await;
+        let work = |(index, asker): (usize, &Node)| {
+            asker.run(async move |fs| {
+                let own = mkdir(fs, fs.root(), &index.to_string()).await;
+                find(fs, dir, "c").await;
+                let job = async |job: usize| {
+                    let (name, began) = ((index * JOBS + job).to_string().into_bytes(), now());
+                    assert!(fs.find_target(dir, &name).await.flatten().is_some());
+                    fs.rename(dir, &name, own, &name, Rename::Replace).await.unwrap();
+                    began.elapsed()
+                };
+                join_all((0..JOBS).map(job)).await
+            })
+        };
+        assert_no_jam(join_all(askers.iter().enumerate().map(work)).await);
     });
 }
