@@ -84,6 +84,9 @@ pub trait Device: Fencing + Trials {
     #[must_use]
     fn urgent(&self) -> Disk;
 
+    /// The same disk through a new session, which has no key and shares no fate with this one. It fails if the disk is away.
+    async fn another_session(&self) -> Result<Disk>;
+
     /// What tells this disk from a copy of it: the LUN's name and number, and the portals that lead there.
     fn identity(&self) -> String;
 

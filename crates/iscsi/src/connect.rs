@@ -68,6 +68,23 @@ impl Options {
     pub(crate) fn has_fresh_name(&self) -> bool {
         self.initiator_name.starts_with(FRESH_NAME_PREFIX)
     }
+
+    /// The same for a session that does little. It has a name of its own, unless the name was given.
+    pub(crate) fn for_another_session(&self) -> Options {
+        let Options { initiator_name, on_open_disk, login_patience, read_sessions, pumps_writes, .. } =
+            Options::default();
+        let initiator_name = if self.has_fresh_name() { initiator_name } else { self.initiator_name.clone() };
+        let portal_patience = STRAGGLER_TIMEOUT;
+        Options {
+            initiator_name,
+            on_open_disk,
+            portal_patience,
+            login_patience,
+            read_sessions,
+            pumps_writes,
+            ..self.clone()
+        }
+    }
 }
 
 impl Default for Options {
@@ -92,6 +109,10 @@ impl Default for Options {
 /// Logs in through each of the URL's portals, and through any further target port that the target names.
 /// It fails fast if none of the URL's can be reached. From then on, each is tried for ever.
 pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
+    Ok(Rc::new(open(url, options).await?))
+}
+
+pub(crate) async fn open(url: &Url, options: Options) -> Result<Initiator> {
     let failed = |error: &dyn std::fmt::Display| Error::Connect(format!("{url}: {error}"));
     let portal_at = |address: &Address| {
         let target = url.unit.as_ref().map(|(target, _)| target.clone());
@@ -131,7 +152,7 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
              registers; never use a name twice, or leave out --initiator-name"
         );
     }
-    Ok(Rc::new(Initiator {
+    Ok(Initiator {
         shared: Rc::new(Shared {
             session,
             unit,
@@ -140,9 +161,10 @@ pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
             complaints: Default::default(),
             flush_lacks_room: Default::default(),
             readers: Readers::new(if must_be_alone { 0 } else { options.read_sessions }),
+            again: (!must_be_alone).then(|| (url.clone(), options)),
         }),
         urgent: false,
-    }))
+    })
 }
 
 /// A session with one path, which has shown what disk it leads to.

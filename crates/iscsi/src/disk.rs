@@ -23,7 +23,7 @@ use crate::queue::{Lane, Reply, Request};
 use crate::session::Session;
 use crate::wire::put_number;
 use crate::wire::scsi::{Cdb, FUA, op, sense_key};
-use crate::{Disk, Error, Result, SECTOR_BYTES, Stats, Swap};
+use crate::{Disk, Error, Options, Result, SECTOR_BYTES, Stats, Swap, Url};
 
 const SECTOR: u64 = SECTOR_BYTES as u64;
 
@@ -53,6 +53,8 @@ pub(crate) struct Shared {
     /// Signalled each time that a flush waits for room.
     pub flush_lacks_room: Notify,
     pub readers: Rc<Readers>,
+    /// How to open another session. `None` if the disk would take that for this one.
+    pub again: Option<(Url, Options)>,
 }
 
 /// Closes the session when dropped, which ends its tasks.
@@ -73,6 +75,16 @@ impl Device for Initiator {
         portals.sort();
         portals.dedup();
         format!("{} at {}", lun.unwrap_or_default(), portals.join(","))
+    }
+
+    async fn another_session(&self) -> Result<Disk> {
+        let is_alone = || Error::Invalid("this disk cannot tell two sessions of one name apart".to_owned());
+        let (url, options) = self.shared.again.as_ref().ok_or_else(is_alone)?;
+        let other = crate::connect::open(url, options.for_another_session()).await?;
+        match [self, &other].map(|it| it.shared.session.0.identity.get()) {
+            [Some((_, ours)), Some((_, found))] if ours.is_same_lun(found) => Ok(Rc::new(other)),
+            _ => Err(Error::Connect(format!("{url}: it is not the same disk as was first reached"))),
+        }
     }
 
     fn capacity_bytes(&self) -> u64 {
