@@ -483,6 +483,12 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A failed flush was repeated without its write](bugs/a-failed-flush-was-repeated-without-its-write.md)
 - [A timeout, or a guess, passed for proof that a write had ended](bugs/a-timeout-passed-for-proof-that-a-write-had-ended.md)
 - [Failovers cost the reservation](bugs/failovers-cost-the-reservation.md)
+- [A successor joined after 10 s, though no member had answered](bugs/a-successor-joined-after-a-timeout.md)
+- [A survey overlooked newcomers, and stood back for the dead](bugs/a-survey-overlooked-newcomers-and-the-dead.md)
+- [A node that was a little slow was suspected and cleared for ever](bugs/a-slightly-slow-node-was-suspected-for-ever.md)
+- [An overloaded disk got healthy nodes fenced](bugs/an-overloaded-disk-got-nodes-fenced.md)
+- [A thousand nodes took a minute to leave, and suspected each other](bugs/a-farm-that-left-suspected-itself.md)
+- [A change of a shared directory starved while nodes kept dying](bugs/a-writer-starved-among-dying-readers.md)
 - [A survey assumed that its judge, its members and its links stay the same](bugs/a-survey-assumed-that-nothing-changes.md)
 - [A wait for `flock` or `fcntl` starved](bugs/lock-waiter-starves.md)
 - [A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended](bugs/long-append-by-flag-overwrote-itself.md)

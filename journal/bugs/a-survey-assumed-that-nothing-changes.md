@@ -27,4 +27,4 @@ Successors cannot write, and so cannot count each other. They take the free slot
 ## Cost
 
 With `--rejoin`, an even split takes 2 s longer to end, and so does any cut between just two nodes. So does a split that comes within a second of a late answer.
-A successor whose one link stays cut now joins every 12 s or so, and is evicted again once it needs that link. So are the successors in a long failure of the whole network.
+A successor whose one link stays cut now joins every 12 s or so, and is evicted again once it needs that link. So are the successors in a long failure of the whole network. [That has since been mended.](a-successor-joined-after-a-timeout.md)

@@ -29,6 +29,9 @@ pub(crate) const RACERS_MAX: usize = 96;
 /// After each view the clerk waits this long for each member.
 const PAUSE_PER_MEMBER: Duration = Duration::from_micros(40);
 
+/// A leave waits no longer than this for a crowd.
+const RUSH_MAX: Duration = Duration::from_secs(5);
+
 impl Registrant {
     /// In a large cluster, tries to get these changes into the view without a race. If it fails, that is left to the caller.
     pub async fn petition(&self, petitions: &[Petition]) -> Result<bool> {
@@ -55,6 +58,24 @@ impl Registrant {
             pause_for(patience, self.views.wait_for(is_settled)).await;
         }
         Ok(is_granted(&self.views.roster()))
+    }
+
+    /// The same for a change that nobody waits for. When a whole farm leaves, the clerk is slow, and a race would be slower still.
+    pub async fn petition_patiently(&self, petition: Petition) {
+        let persist =
+            async { while self.clerk().is_some() && self.petition(&[petition]).await == Ok(false) {} };
+        pause_for(RUSH_MAX, persist).await;
+    }
+
+    /// Keeps a clerk from leaving in a rush of views, since every petitioner would have to connect to the next.
+    pub async fn finish_as_clerk(&self) {
+        let is_busy = || self.views.installed_at().elapsed() < self.timing.suspect_after * 2;
+        let serve = async {
+            while self.clerk().is_some_and(|clerk| Some(clerk) == self.node.get()) && is_busy() {
+                self.next_tick().await;
+            }
+        };
+        pause_for(RUSH_MAX, serve).await;
     }
 
     /// Whom to petition, if the cluster is large and this node is a member.

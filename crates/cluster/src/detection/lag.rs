@@ -41,6 +41,11 @@ impl Lag {
         };
     }
 
+    /// Whether it is more than a few heartbeats that were seen late.
+    pub fn is_lasting(&self, timing: &Timing) -> bool {
+        self.length >= timing.fence_after
+    }
+
     pub fn is_hopeless(&self, timing: &Timing) -> bool {
         self.length >= timing.fence_after * PATIENCE
     }

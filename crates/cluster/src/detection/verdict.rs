@@ -39,6 +39,8 @@ pub(crate) struct Observations {
     pub unheard: Option<Duration>,
     /// For how long it has owed an acknowledgement.
     pub unanswered: Duration,
+    /// While the disk is slow for the guardian too: the same silence, in real time.
+    pub on_slow_disk_for: Option<Duration>,
     pub is_surveying: bool,
     /// The guardian may be the one that is cut off.
     pub lacks_majority: bool,
@@ -96,7 +98,10 @@ pub(crate) fn judge(seen: &Observations, timing: &Timing) -> Verdict {
     let usual = match seen.port {
         Port::Refuses => seen.usual_patience.saturating_sub(seen.silence),
         Port::Answers => {
-            seen.usual_patience.max(fence_after.mul_f64(seen.stretch) * 2).saturating_sub(seen.silence)
+            // On an overloaded disk a new login can take many seconds.
+            let for_a_login = seen.on_slow_disk_for.map(|time| STRETCHED_MAX.saturating_sub(time));
+            let patience = seen.usual_patience.max(fence_after.mul_f64(seen.stretch) * 2);
+            patience.saturating_sub(seen.silence).max(for_a_login.unwrap_or_default())
         }
         Port::Silent => of_silent_port(stretched(fence_after), stretched(fence_after) / 3),
     };
@@ -138,6 +143,7 @@ mod tests {
         fair_patience: ms(20),
         unheard: Some(ms(300)),
         unanswered: ms(200),
+        on_slow_disk_for: None,
         is_surveying: false,
         lacks_majority: false,
         has_fencer: false,

@@ -105,11 +105,17 @@ impl OwnTerms {
         let mut needs = self.latencies.get().map(|latency| latency * LEASE_PER_LATENCY);
         let of_last_two = needs[0].min(needs[1]);
         needs.sort();
-        let stays_slow = of_last_two.max(needs[LATENCIES / 2]) > Timing::LEASE;
+        let stays_slow = of_last_two > Timing::LEASE || self.is_disk_slow();
         match stays_slow && self.beats_in_doubt.get() == 0 {
             true => needs[LATENCIES - 2].min(Timing::LEASE_MAX),
             false => least,
         }
+    }
+
+    /// Whether half of the last heartbeats have taken too long for the usual lease. Single stalls do not make it so.
+    pub fn is_disk_slow(&self) -> bool {
+        let is_slow = |latency: &Duration| *latency * LEASE_PER_LATENCY > Timing::LEASE;
+        self.latencies.get().into_iter().filter(is_slow).count() >= LATENCIES / 2
     }
 
     /// Notes that the heartbeat with these `terms` has succeeded, and how long it `took`.

@@ -4,6 +4,7 @@
 //! writes all that has gathered once the tasks before it have run. Acknowledgements ride on the
 //! traffic that goes the other way. Only calls and probes get one of their own: see `liveness`.
 
+pub(crate) mod call_back;
 mod connection;
 mod frame;
 mod fuzz;
@@ -118,6 +119,7 @@ impl Peers {
             asked: Notify::new(),
         });
         me.spawn(peers.clone(), async |peers| peers.accept(listener).await);
+        peers.take_requests_to_call();
         me.spawn(peers.clone(), Self::tick);
         me.spawn(peers.clone(), Self::follow_views);
         me.spawn(peers.clone(), Self::close_idle_connections);

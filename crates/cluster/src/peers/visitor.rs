@@ -49,15 +49,24 @@ impl Visit {
 
 impl Peers {
     /// Answers a visitor until it leaves.
-    pub(super) async fn receive_visitor(&self, mut stream: Stream) -> io::Result<()> {
-        loop {
-            let channel = Channel(stream.read_u8().await?);
-            let question = read_payload(&mut stream).await?;
-            let Some(server) = self.router.for_visitors.borrow().get(&channel).cloned() else {
-                return Ok(());
-            };
-            stream.write_all(&framed(&server(VISITOR, question).await)).await?;
-        }
+    pub(super) async fn receive_visitor(&self, stream: Stream) -> io::Result<()> {
+        let serve = async |channel, question| {
+            let server = self.router.for_visitors.borrow().get(&channel).cloned()?;
+            Some(server(VISITOR, question).await)
+        };
+        receive(stream, serve).await
+    }
+}
+
+/// Answers a visitor's questions, and hangs up at the first that `serve` has no answer to.
+pub(super) async fn receive(
+    mut stream: Stream,
+    serve: impl AsyncFn(Channel, Bytes) -> Option<Bytes>,
+) -> io::Result<()> {
+    loop {
+        let channel = Channel(stream.read_u8().await?);
+        let Some(answer) = serve(channel, read_payload(&mut stream).await?).await else { return Ok(()) };
+        stream.write_all(&framed(&answer)).await?;
     }
 }
 

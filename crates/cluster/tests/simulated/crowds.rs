@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::Standing;
+use allmend_cluster::{Standing, Stopped};
 use allmend_disk::Faults;
 use allmend_env::sim::{self, Host, Processor};
 use allmend_env::sleep;
@@ -207,5 +207,22 @@ fn a_thousand_come_back_from_a_blackout_on_a_disk_of_an_unknown_vendor() {
         crowd.start(0..crowd.nodes).await;
         let resets = black_out(&crowd).await;
         assert!(resets <= 32, "{resets} resets");
+    });
+}
+
+#[test]
+fn a_thousand_leave_at_once_and_none_is_suspected_for_it() {
+    simulate(1, async || {
+        let crowd = Crowd::new(1024, true, Faults::default()).await;
+        crowd.start(0..crowd.nodes).await;
+        crowd.rest(crowd.nodes).await;
+        let nodes = Vec::from_iter((0..crowd.nodes).map(|index| crowd.farm.node(index)));
+        let suspicions = || nodes.iter().map(|node| node.stats().suspicions_raised).sum::<u64>();
+        let before = suspicions();
+        (0..crowd.nodes).for_each(|index| crowd.farm.latest(index).begin_unmount());
+        let took = crowd.until("all have left", || crowd.farm.members().is_empty()).await;
+        assert!(nodes.iter().all(|node| node.why_stopped() == Some(Stopped::Left)), "a leaver was fenced");
+        assert_eq!(suspicions() - before, 0);
+        assert!(took < ms(10_000), "it took {took:?}");
     });
 }

@@ -61,3 +61,23 @@ fn a_fenced_node_that_cannot_reach_the_disk_hears_of_it_from_its_peers() {
         assert_eq!(victim.why_stopped(), Some(Stopped::Fenced));
     });
 }
+
+#[test]
+fn a_fenced_node_whose_name_the_array_refuses_and_whose_peers_are_gone_stops() {
+    simulate(8, async || {
+        let farm = Farm::format(4).await;
+        let faults = Faults { preempts_without_waiting: true, refuses_takeovers: true, ..Faults::default() };
+        farm.disk.set_faults(faults);
+        farm.mount_all(0..2).await;
+        let victim = farm.node(1);
+        farm.host(1).pause();
+        // The array forgets whose the name was, and so gives it to the fencer.
+        farm.disk.crash();
+        farm.disk.restart();
+        until("it is gone", || farm.node(0).view().standing(victim.me()).is_none()).await;
+        farm.latest(0).unmount().await;
+        farm.host(1).resume();
+        until("it has stopped", || victim.why_stopped().is_some()).await;
+        assert_eq!(victim.why_stopped(), Some(Stopped::Fenced));
+    });
+}

@@ -6,6 +6,7 @@
 mod chaos;
 mod copies;
 mod crowds;
+mod doorstep;
 mod early_fences;
 mod exclusive;
 mod failovers;

@@ -155,3 +155,44 @@ fn a_second_outage_leaves_a_node_as_long_to_reconnect_as_the_first() {
         assert_eq!(farm.members().len(), 4);
     });
 }
+
+#[test]
+fn a_node_that_is_a_little_slow_and_answers_its_peers_is_left_in_peace() {
+    simulate(24, async || {
+        let farm = Farm::format(8).await;
+        farm.rejoins.set(pick(&[false, true]));
+        farm.chatter.set(pick(&[None, Some(ms(100))]));
+        farm.mount_all(0..4).await;
+        let (slow, disk) = (farm.host(1), farm.disk.host());
+        let (from, to) = pick(&[(slow, disk), (disk, slow)]);
+        sim::set_link_delay(from, to, ms(pick(&[260, 330, 400, 450])));
+        sleep(ms(15_000)).await;
+        let view = farm.node(0).view().number;
+        for _ in 0..300 {
+            assert!(farm.node(1).lease_end() > slow.now(), "its calls wait for a lease");
+            sleep(ms(100)).await;
+        }
+        assert_eq!(farm.node(0).view().number, view, "it has been suspected");
+    });
+}
+
+#[test]
+fn an_overloaded_disk_that_serves_one_node_worse_than_the_rest_gets_nobody_fenced() {
+    simulate(12, async || {
+        let farm = start(1, 4).await;
+        slow_disk(&farm, 200);
+        sleep(ms(5000)).await;
+        // Its commands queue behind its own reads, or it needs that long for a new login.
+        let (node, disk) = (farm.host(1), farm.disk.host());
+        if pick(&[true, false]) {
+            sim::set_link_delay(node, disk, ms(1200));
+            sleep(ms(60_000)).await;
+        } else {
+            sim::cut(node, disk);
+            sleep(ms(17_000)).await;
+            sim::mend_all();
+            sleep(ms(10_000)).await;
+        }
+        assert_eq!(farm.members().len(), 4);
+    });
+}

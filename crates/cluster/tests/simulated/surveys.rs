@@ -2,8 +2,9 @@
 
 use std::rc::Rc;
 
-use allmend_cluster::{Config, Timing, wait_for_peers};
-use allmend_env::{Task, random, sim, sleep};
+use allmend_cluster::Timing;
+use allmend_env::sim::{self, Host};
+use allmend_env::{random, sleep};
 
 use crate::early_fences::{split, start, time_until_gone};
 use crate::farm::{Farm, ms, pick, simulate, until};
@@ -14,7 +15,7 @@ fn by_slot(farm: &Farm) -> Vec<usize> {
     members
 }
 
-fn mend(farm: &Farm, a: usize, b: usize) {
+pub fn mend(farm: &Farm, a: usize, b: usize) {
     sim::mend(farm.host(a), farm.host(b));
     sim::mend(farm.host(b), farm.host(a));
 }
@@ -26,15 +27,6 @@ async fn start_with(nodes: usize, timing: Timing) -> Rc<Farm> {
     farm.mount_all(0..nodes).await;
     sleep(ms(2000)).await;
     farm
-}
-
-/// Has machine `index` wait as a successor does, and then mount.
-fn succeed(farm: &Rc<Farm>, index: usize) -> Task<()> {
-    let farm = farm.clone();
-    farm.host(index).spawn(async move {
-        wait_for_peers(&farm.connect().await, &farm.superblock, &Config::default()).await.unwrap();
-        farm.mount(index);
-    })
 }
 
 #[test]
@@ -123,40 +115,76 @@ fn and_all_of_a_fence_after_that_no_heartbeat_can_state() {
 }
 
 #[test]
-fn one_member_that_a_successor_cannot_call_does_not_keep_it_out_for_ever() {
-    simulate(4, async || {
-        let farm = start(4, 1).await;
-        sim::cut(farm.host(4), farm.host(1));
-        let successor = succeed(&farm, 4);
-        assert!(until("it goes ahead", || successor.is_finished()).await < ms(12_000));
-    });
-}
-
-#[test]
-fn successors_that_outnumber_the_members_do_not_wait_for_those() {
+fn nodes_that_have_only_just_joined_count_for_their_side() {
     simulate(16, async || {
-        let farm = start(5, 1).await;
-        (0..5).for_each(|index| split(&farm, 5, &[index]));
-        until("one is left", || farm.members().len() == 1).await;
-        let lone = farm.members()[0];
-        let rest = Vec::from_iter((0..5).filter(|index| *index != lone));
-        let _successors = Vec::from_iter(rest.iter().map(|index| succeed(&farm, *index)));
-        sleep(ms(3000)).await;
-        rest.iter().for_each(|a| rest.iter().for_each(|b| mend(&farm, *a, *b)));
-        until("the larger side goes on", || farm.members() == rest).await;
+        let farm = Farm::start(8, 6).await;
+        split(&farm, 6, &[0, 1]);
+        // Its report never comes, which draws the survey out.
+        sleep(ms(1000)).await;
+        farm.host(5).power_off();
+        sleep(ms(3800)).await;
+        for index in [3, 4] {
+            farm.host(index).kill();
+            farm.mount(index);
+        }
+        sleep(ms(20_000)).await;
+        assert_eq!(farm.members(), [2, 3, 4]);
     });
 }
 
 #[test]
-fn but_those_of_the_smaller_side_do() {
-    simulate(4, async || {
-        let (nodes, few) = pick(&[(2, &[0][..]), (5, &[0, 1])]);
-        let farm = start(nodes, 1).await;
-        split(&farm, nodes, few);
-        until("the split has ended", || farm.members().len() == nodes - few.len()).await;
-        let gone = (0..nodes).filter(|index| !farm.members().contains(index));
-        let successors = Vec::from_iter(gone.map(|index| succeed(&farm, index)));
-        sleep(ms(40_000)).await;
-        assert!(!successors.iter().any(Task::is_finished));
+fn the_smaller_side_goes_on_as_soon_as_the_larger_has_died() {
+    simulate(8, async || {
+        let farm = start_with(5, Timing { partition_after: ms(30_000), ..Timing::default() }).await;
+        let few = pick(&[&[0][..], &[0, 1]]);
+        split(&farm, 5, few);
+        sleep(ms(3000)).await;
+        let many = Vec::from_iter(few.len()..5);
+        many.iter().for_each(|index| pick(&[Host::kill, Host::power_off])(farm.host(*index)));
+        let took = time_until_gone(&farm, &many).await;
+        assert!(took < ms(8000), "it took {took:?}");
+        assert_eq!(farm.members(), few);
+    });
+}
+
+#[test]
+fn a_node_with_two_cut_links_goes_though_only_one_of_them_is_in_use() {
+    simulate(8, async || {
+        let nodes = 64;
+        let farm = Farm::format(nodes as u16).await;
+        farm.chatter.set(None);
+        farm.mount_all(0..nodes).await;
+        sleep(ms(10_000)).await;
+        let [bad, a, b] = [0, 20, 40].map(|first| by_slot(&farm)[first + random() as usize % 20]);
+        for healthy in [a, b] {
+            sim::cut(farm.host(healthy), farm.host(bad));
+        }
+        farm.host(a).enter(|| farm.node(a).suspect(farm.node(bad).me()));
+        until("one has gone", || farm.members().len() < nodes).await;
+        sleep(ms(1000)).await;
+        assert!(farm.members().into_iter().eq((0..nodes).filter(|index| *index != bad)));
+    });
+}
+
+#[test]
+fn no_deaths_and_returns_of_the_others_cost_a_surveying_node_its_place() {
+    simulate(200, async || {
+        let nodes = pick(&[3, 4, 5]);
+        let farm = Farm::format(nodes as u16 + pick(&[0, 1])).await;
+        farm.rejoins.set(pick(&[false, true]));
+        farm.mount_all(0..nodes).await;
+        sleep(ms(1000)).await;
+        sim::cut(farm.host(1), farm.host(2));
+        sleep(ms(700)).await;
+        for _ in 0..12 {
+            let index = 1 + random() as usize % (nodes - 1);
+            pick(&[Host::kill, Host::kill, Host::power_off])(farm.host(index));
+            sleep(ms(random() % pick(&[5, 300]))).await;
+            sim::mend_all();
+            farm.mount(index);
+            sleep(ms(random() % pick(&[5, 900]))).await;
+        }
+        sleep(ms(15_000)).await;
+        assert!(farm.latest(0).is_member(), "{:?}", farm.node(0).why_stopped());
     });
 }

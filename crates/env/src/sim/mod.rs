@@ -34,7 +34,8 @@ pub(crate) use executor::{Join, Timer, spawn_here};
 pub use host::{Fault, Host, on_failpoint};
 pub(crate) use host::{at_exit, failpoint};
 pub use network::{
-    Network, break_connections, cut, drop_large_packets, mend, mend_all, set_link_delay, set_network,
+    Network, break_connections, close_ports, cut, drop_large_packets, is_sound, mend, mend_all,
+    set_link_delay, set_network,
 };
 pub use processor::Processor;
 use world::{World, with};

@@ -139,6 +139,8 @@ pub(super) struct Wires {
     pub(super) ports: BTreeMap<SocketAddr, Port>,
     pub(super) ports_used: u16,
     cuts: FxHashSet<(Host, Host)>,
+    /// The hosts that take no new connection.
+    pub(super) closed: FxHashSet<Host>,
     delays_ns: FxHashMap<(Host, Host), u64>,
     /// The largest write that gets through, on the links that have such a limit.
     write_bytes_max: FxHashMap<(Host, Host), usize>,
@@ -302,6 +304,22 @@ pub fn cut(from: Host, to: Host) {
 /// Holds up each connection from `from` to `to` at its first write of more than `bytes`, as a wrong MTU does.
 pub fn drop_large_packets(from: Host, to: Host, bytes: usize) {
     with(|world| world.wires.write_bytes_max.insert((from, to), bytes));
+}
+
+/// Has `host` ignore new connections, as a firewall does. It can still make its own.
+pub fn close_ports(host: Host) {
+    with(|world| world.wires.closed.insert(host));
+}
+
+/// Whether all packets pass between two hosts, both ways and with no added delay.
+pub fn is_sound(a: Host, b: Host) -> bool {
+    with(|World { wires, .. }| {
+        [(a, b), (b, a)].iter().all(|link| {
+            !wires.cuts.contains(link)
+                && !wires.write_bytes_max.contains_key(link)
+                && wires.delays_ns.get(link).is_none_or(|delay| *delay == 0)
+        })
+    })
 }
 
 /// Undoes [`cut`] and [`drop_large_packets`]. What was held back arrives.

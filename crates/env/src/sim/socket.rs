@@ -48,7 +48,10 @@ impl World {
     /// A handshake reaches `to`. There is no answer unless packets get through both ways.
     fn handshake(&mut self, to: SocketAddr) -> Option<io::Result<Stream>> {
         let (client, server) = (self.current, self.host_at(to)?);
-        if !self.reaches(client, server) || !self.reaches(server, client) {
+        if !self.reaches(client, server)
+            || !self.reaches(server, client)
+            || self.wires.closed.contains(&server)
+        {
             return None;
         }
         if !self.wires.ports.contains_key(&to) {

@@ -22,6 +22,9 @@ use crate::{Result, Timing};
 /// A member that has written this many heartbeats without a break, and no final report, is slow and not paused.
 const BEATS_OF_THE_SLOW: u32 = 6;
 
+/// One that has written fewer than this has only just woken, and may not have heard or answered yet.
+const BEATS_OF_THE_AWAKE: u32 = 3;
+
 /// So many members in the lowest slots go on reading the reports while they are suspects, if they would otherwise be the judge.
 const SUSPECT_READERS: usize = 3;
 
@@ -129,24 +132,30 @@ impl<'a> Judge<'a> {
 
         // On a busy farm answers come slowly, and nobody is evicted while they still do. Those
         // who do not report are dead or paused, and `watch` will soon have dealt with them.
-        reports.retain(|_, report| report.maturity == Maturity::Final);
+        let is_final = |node: &NodeId| reports.get(node).is_some_and(|it| it.maturity == Maturity::Final);
         let is_settled =
             me.clock.since(self.evidence_since) >= (me.timing.partition_after / 2).mul_f64(unrest.stretch());
         // One who has joined in late must watch for long enough to tell the slow from the paused.
         let length = survey_time(self.node, candidates.len());
         let is_late = me.clock.since(self.began) >= length * JUDGE_PATIENCE
             && me.clock.since(first_look) >= length * (JUDGE_PATIENCE - 1);
-        if !(is_late || (is_settled && reports.len() == candidates.len())) {
+        if !(is_late || (is_settled && candidates.iter().all(is_final))) {
             return Ok(());
         }
         // One that beats too slowly to finish its report is judged by whether it has answered those who did finish.
-        let is_slow = |node: &NodeId| self.beats.get(node).is_some_and(|beats| *beats >= BEATS_OF_THE_SLOW);
-        let (mut judged, mut silent): (Vec<_>, Vec<_>) =
-            candidates.into_iter().partition(|node| reports.contains_key(node) || is_slow(node));
+        let is_steady = |node: &NodeId| {
+            self.beats[node] >= if is_final(node) { BEATS_OF_THE_AWAKE } else { BEATS_OF_THE_SLOW }
+        };
+        let (mut judged, mut silent): (Vec<_>, Vec<_>) = candidates.into_iter().partition(is_steady);
+        // The others have only just joined or woken, or cannot write. Only their whole links count.
         let heard = all_heard(&reports);
-        silent.retain(|node| heard.contains(&node.slot));
+        silent.retain(|node| {
+            heard.contains(&node.slot) || reports.get(node).is_some_and(|it| !it.heard.is_empty())
+        });
         let is_silent = |slot: &Slot| silent.binary_search_by_key(slot, |node| node.slot).is_ok();
-        reports.values_mut().for_each(|report| report.unheard.retain(|slot| !is_silent(slot)));
+        for (node, report) in &mut reports {
+            report.unheard.retain(|slot| !is_silent(slot) && !is_silent(&node.slot));
+        }
         judged.extend(silent);
         judged.sort_unstable();
         self.close(&Links::new(&judged, &reports, Maturity::Final).with_late(&self.late_links).losers()).await

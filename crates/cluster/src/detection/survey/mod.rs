@@ -8,13 +8,16 @@
 //! The judge, the members and the links may all change meanwhile. What must hold even then:
 //!
 //! - **A verdict comes.** Each member counts from when it first saw the survey, and the next ones judge an overdue one too.
-//! - **Whoever answers a side counts for it,** even if it cannot write a report. That it does not answer counts against nobody.
-//! - **Nobody is fenced for silence by a guardian that may be on the smaller side.**
+//! - **Whoever answers a side counts for it,** even if it has only just joined, or cannot write a report.
+//! - **A link counts as cut only when its call has had time,** and both its ends have been running.
+//! - **Nobody is fenced for silence by a guardian that may be on the smaller side.** But no node stands back for a side that has
+//!   stopped beating (`rivals`).
 //! - **A tie goes against the node that has had trouble with more of its links.**
 //! - **An early verdict needs a majority of all members, whose own links have been sound throughout.**
 
 mod judge;
 mod report;
+mod rivals;
 mod sides;
 
 use std::time::Duration;

@@ -16,6 +16,7 @@ use allmend_format::slot::{Maturity, Reach, SAMPLE_MAX, Sample};
 use allmend_format::view::{Roster, State};
 use rustc_hash::FxBuildHasher;
 
+use super::rivals::Rivals;
 use super::{JUDGE_PATIENCE, candidates, may_sample, report_in, survey_time};
 use crate::Timing;
 use crate::cluster::Node;
@@ -51,6 +52,11 @@ pub(crate) async fn take_part_in_surveys(node: Rc<Node>) {
     }
 }
 
+/// Whether every member can call every other.
+fn is_small(roster: &Roster) -> bool {
+    roster.members().nth(WITNESSES_IN_DOUBT + 1).is_none()
+}
+
 /// All times are on the watch clock.
 struct Reporter<'a> {
     node: &'a Node,
@@ -58,6 +64,7 @@ struct Reporter<'a> {
     is_sampling: bool,
     questions: BTreeMap<NodeId, Question>,
     report: Sample,
+    rivals: Rivals,
     began: Duration,
     last_question: Duration,
     last_answer: Duration,
@@ -68,6 +75,8 @@ struct Question {
     /// For `Peers::has_answered`.
     mark: u64,
     is_second: bool,
+    /// When a missing answer begins to count. A node that has only just joined gets some time first.
+    due: Duration,
 }
 
 impl<'a> Reporter<'a> {
@@ -78,6 +87,7 @@ impl<'a> Reporter<'a> {
             is_sampling: may_sample(node),
             questions: BTreeMap::new(),
             report: Sample { survey, ..Sample::default() },
+            rivals: Rivals::default(),
             began,
             last_question: began,
             last_answer: began,
@@ -88,17 +98,26 @@ impl<'a> Reporter<'a> {
     /// Keeps the heartbeat's account of who has answered up to date, for ever.
     async fn report(mut self) {
         let me = &self.node.me;
+        let mut members = candidates(&me.views.roster());
         for turn in 0.. {
             let roster = me.views.roster();
             self.questions
                 .retain(|other, _| roster.state(*other).is_some_and(|it| State::EVICTABLE.contains(&it)));
+            if !self.is_sampling || is_small(&roster) {
+                let before = std::mem::replace(&mut members, candidates(&roster));
+                let newcomers = members.iter().copied().filter(|it| before.binary_search(it).is_err());
+                self.call(newcomers, me.clock.now() + self.length() / 2);
+            }
             match turn {
-                _ if !self.is_sampling => self.call(candidates(&roster)),
+                0 if !self.is_sampling => self.call(candidates(&roster), Duration::ZERO),
                 0 => self.call_witnesses(&roster, WITNESSES),
+                _ if !self.is_sampling => {}
                 _ if turn == self.early_turns().end && self.needs_more_witnesses(&roster) => {
                     self.call_witnesses(&roster, WITNESSES_IN_DOUBT);
                     self.last_answer = me.clock.now();
                 }
+                // The survey goes on, so somebody lacks an answer. It may be this node's, and then its other links are in question too.
+                HASTY_TURNS if is_small(&roster) => self.call(candidates(&roster), Duration::ZERO),
                 _ => {}
             }
             self.ask_again_where_silent();
@@ -126,8 +145,7 @@ impl<'a> Reporter<'a> {
 
     /// More are called if that means everybody, or if this node's side is so small that it has hardly found it.
     fn needs_more_witnesses(&self, roster: &Roster) -> bool {
-        let is_small = roster.members().nth(WITNESSES_IN_DOUBT + 1).is_none();
-        self.has_doubts() && (is_small || self.report.heard.len() < WITNESSES / 4)
+        self.has_doubts() && (is_small(roster) || self.report.heard.len() < WITNESSES / 4)
     }
 
     fn has_doubts(&self) -> bool {
@@ -138,11 +156,11 @@ impl<'a> Reporter<'a> {
         survey_time(self.node, self.questions.len() + 1)
     }
 
-    fn call(&mut self, others: impl IntoIterator<Item = NodeId>) {
+    fn call(&mut self, others: impl IntoIterator<Item = NodeId>, due: Duration) {
         let Node { id, peers, .. } = self.node;
         for other in others.into_iter().filter(|other| other != id) {
             if !self.is_sampling || self.questions.len() < SAMPLE_MAX {
-                let ask = || Question { mark: peers.challenge(other), is_second: false };
+                let ask = || Question { mark: peers.challenge(other), is_second: false, due };
                 self.questions.entry(other).or_insert_with(ask);
             }
         }
@@ -155,7 +173,7 @@ impl<'a> Reporter<'a> {
         let mut stuck = Vec::from_iter(peers.unanswered(me.timing.tick()));
         stuck.retain(|(other, _)| others.binary_search(other).is_ok());
         stuck.sort_by_key(|(other, wait)| (!roster.trusts(*other), std::cmp::Reverse(*wait)));
-        self.call(stuck.into_iter().map(|(other, _)| other).take(SAMPLE_MAX / 4));
+        self.call(stuck.into_iter().map(|(other, _)| other).take(SAMPLE_MAX / 4), Duration::ZERO);
 
         // The next in slot order is most likely in the same rack, which keeps even a small side in one piece. The rest are
         // the same in each survey, so that their connections serve again.
@@ -168,7 +186,7 @@ impl<'a> Reporter<'a> {
                 .wrapping_mul(0x9e37_79b9_7f4a_7c15)
         };
         others.sort_by_cached_key(|other| (Some(*other) != next, !roster.trusts(*other), order(other)));
-        self.call(others.into_iter().take(count));
+        self.call(others.into_iter().take(count), Duration::ZERO);
     }
 
     /// A second question gets as long as the first, so it is put only while the judge will wait that long.
@@ -184,7 +202,7 @@ impl<'a> Reporter<'a> {
         {
             if peers.unanswered_by(*other) >= interval && !question.is_second {
                 reached("a link fell silent during a survey");
-                *question = Question { mark: peers.challenge(*other), is_second: true };
+                *question = Question { mark: peers.challenge(*other), is_second: true, ..*question };
                 self.last_question = me.clock.now();
             } else if is_time {
                 peers.probe(*other);
@@ -199,8 +217,11 @@ impl<'a> Reporter<'a> {
         let Node { me, peers, .. } = self.node;
         let (mut heard, mut unheard) = (Vec::new(), Vec::new());
         for (other, question) in &self.questions {
-            if peers.has_answered(*other, question.mark) { &mut heard } else { &mut unheard }
-                .push(other.slot);
+            if peers.has_answered(*other, question.mark) {
+                heard.push(other.slot);
+            } else if me.clock.now() >= question.due {
+                unheard.push(other.slot);
+            }
         }
         if heard != self.report.heard {
             self.last_answer = me.clock.now();
@@ -217,7 +238,11 @@ impl<'a> Reporter<'a> {
                 is_final: maturity == Maturity::Final,
                 ..Reach::default()
             };
-            self.report.heard.iter().for_each(|slot| reach.answered.insert(*slot));
+            // This form can leave nobody out, so a call that has not had its time passes for answered.
+            let called = self.questions.keys().map(|other| other.slot);
+            called
+                .filter(|slot| !self.report.unheard.contains(slot))
+                .for_each(|slot| reach.answered.insert(slot));
             me.reach.replace(Some(reach));
             return;
         }
@@ -228,8 +253,8 @@ impl<'a> Reporter<'a> {
     }
 
     /// One that is plainly on the smaller side stops keeping locks long before the verdict. But a suspect watches nobody,
-    /// so if the verdict is overdue the larger side may have died.
-    async fn step_back_if_losing(&self, roster: &Roster) {
+    /// so it comes forward again if the larger side has died, or the verdict is overdue.
+    async fn step_back_if_losing(&mut self, roster: &Roster) {
         let Node { me, id, is_isolated, unrest, .. } = self.node;
         let is_missed = |other: &&NodeId| {
             self.report.unheard.contains(&other.slot)
@@ -245,8 +270,14 @@ impl<'a> Reporter<'a> {
                 [other] if heard > 1 => self.loses_lone_cut(roster, *other).await,
                 _ => heard * odds < missed.len(),
             };
-        self.node.lacks_majority.set(heard <= self.report.unheard.len() && !is_overdue);
-        is_isolated.set(is_losing && !is_overdue);
+        let lacks_majority = heard <= self.report.unheard.len();
+        if !lacks_majority {
+            self.rivals = Rivals::default();
+        }
+        let unheard = self.questions.keys().copied().filter(|it| self.report.unheard.contains(&it.slot));
+        let is_left_alone = lacks_majority && self.rivals.have_gone(self.node, unheard.collect()).await;
+        self.node.lacks_majority.set(lacks_majority && !is_overdue && !is_left_alone);
+        is_isolated.set(is_losing && !is_overdue && !is_left_alone);
         if is_isolated.get() && roster.state(*id) == Some(State::Active) {
             reached("a node that was cut off stepped back");
             let step_back = |roster: &mut Roster| {
