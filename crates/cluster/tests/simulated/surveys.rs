@@ -59,6 +59,21 @@ fn of_a_links_two_ends_the_one_goes_whose_other_answers_were_late() {
 }
 
 #[test]
+fn even_if_that_was_in_an_earlier_survey_under_another_judge() {
+    simulate(16, async || {
+        let farm = Farm::start(8, 6).await;
+        let [lossy, unlucky, ..] = by_slot(&farm)[..] else { unreachable!() };
+        split(&farm, 6, &[lossy]);
+        sleep(ms(1500)).await;
+        sim::mend_all();
+        sleep(ms(3000)).await;
+        sim::cut(farm.host(lossy), farm.host(unlucky));
+        until("one has gone", || farm.members().len() < 6).await;
+        assert!(!farm.members().contains(&lossy), "the healthy end has gone");
+    });
+}
+
+#[test]
 fn a_node_without_its_disk_counts_for_the_side_that_it_answers() {
     simulate(32, async || {
         let farm = Farm::format_array(8, 2).await;

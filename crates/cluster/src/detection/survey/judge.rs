@@ -25,18 +25,24 @@ const BEATS_OF_THE_SLOW: u32 = 6;
 /// One that has written fewer than this has only just woken, and may not have heard or answered yet.
 const BEATS_OF_THE_AWAKE: u32 = 3;
 
-/// So many members in the lowest slots go on reading the reports while they are suspects, if they would otherwise be the judge.
-const SUSPECT_READERS: usize = 3;
+/// So many members in the lowest slots read the reports throughout, even as suspects. Whichever of them comes to judge has then
+/// seen which links were late.
+const READERS: usize = 4;
+
+/// For how long a late link is remembered. A lossy port causes one survey after another, and is lucky in some.
+const MEMORY: Duration = Duration::from_secs(120);
 
 /// Judges each survey while this node is the first of the trusted members, or if those before it are taking too long.
 pub(crate) async fn judge_surveys(node: Rc<Node>) {
     let (views, timing) = (&node.me.views, node.me.timing);
+    let mut history = History::new();
     loop {
         views.wait_for(|roster| roster.head.survey.is_some()).await;
         let Some(survey) = views.roster().head.survey else { continue };
-        let mut judge = Judge::new(&node, survey);
+        history.retain(|(at, _)| node.me.clock.since(*at) < MEMORY);
+        let mut judge = Judge::new(&node, survey, &history);
         while views.roster().head.survey == Some(survey) {
-            if judge.has_its_turn()
+            if (judge.is_a_reader() || judge.has_its_turn())
                 && let Err(error) = judge.deliberate().await
             {
                 tracing::debug!("cannot judge the survey: {error}");
@@ -44,8 +50,13 @@ pub(crate) async fn judge_surveys(node: Rc<Node>) {
             let is_young = node.me.clock.since(judge.began) < timing.partition_after / 2;
             sleep(if is_young { timing.tick() / 3 } else { timing.beat }).await;
         }
+        let Judge { began, late_links, .. } = judge;
+        history.push((began, late_links));
     }
 }
+
+/// When each recent survey began, and its late links.
+type History = Vec<(Duration, BTreeSet<[Slot; 2]>)>;
 
 type Reports = BTreeMap<NodeId, Sample>;
 
@@ -57,6 +68,7 @@ fn all_heard(reports: &Reports) -> BTreeSet<Slot> {
 struct Judge<'a> {
     node: &'a Node,
     survey: u64,
+    history: &'a History,
     began: Duration,
     first_look: Option<Duration>,
     silences: BTreeMap<NodeId, Silence>,
@@ -70,12 +82,13 @@ struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    fn new(node: &'a Node, survey: u64) -> Self {
+    fn new(node: &'a Node, survey: u64, history: &'a History) -> Self {
         let began = node.me.clock.now();
         let (silences, beats, late_links) = Default::default();
         Self {
             node,
             survey,
+            history,
             began,
             silences,
             beats,
@@ -87,18 +100,18 @@ impl<'a> Judge<'a> {
         }
     }
 
+    fn is_a_reader(&self) -> bool {
+        self.node.me.views.roster().members().take(READERS).any(|(node, _)| node == self.node.id)
+    }
+
     fn has_its_turn(&self) -> bool {
         let Node { me, id, .. } = self.node;
         let roster = me.views.roster();
-        let before = || roster.members().take_while(|(other, _)| other < id);
+        let before = roster.members().take_while(|(other, _)| other < id);
         let length = survey_time(self.node, roster.members().count());
         // A survey that goes well takes up to one and a half of its lengths.
         let turns = (me.clock.since(self.began).div_duration_f64(length / 2) as usize).saturating_sub(2);
-        let (turns, may_read) = match roster.trusts(*id) {
-            true => (turns, true),
-            false => (0, before().nth(SUSPECT_READERS - 1).is_none()),
-        };
-        may_read && before().filter(|(_, state)| state.is_trusted()).nth(turns).is_none()
+        roster.trusts(*id) && before.filter(|(_, state)| state.is_trusted()).nth(turns).is_none()
     }
 
     /// Reads the reports, and gives the verdict if it is time.
@@ -118,7 +131,7 @@ impl<'a> Judge<'a> {
                     .extend(report.unheard.iter().map(|other| [*slot.min(other), *slot.max(other)]));
             }
         }
-        if !roster.trusts(self.node.id) {
+        if !self.has_its_turn() {
             return Ok(());
         }
         if reports.len() == candidates.len() && Links::new(&candidates, &reports, Maturity::Begun).is_whole()
@@ -158,7 +171,9 @@ impl<'a> Judge<'a> {
         }
         judged.extend(silent);
         judged.sort_unstable();
-        self.close(&Links::new(&judged, &reports, Maturity::Final).with_late(&self.late_links).losers()).await
+        let links = Links::new(&judged, &reports, Maturity::Final);
+        self.close(&links.with_late(&self.late_links, self.history.iter().map(|(_, late)| late)).losers())
+            .await
     }
 
     /// Those who are cut off from most of the members, if every one of them may be evicted now.

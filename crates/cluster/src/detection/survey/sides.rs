@@ -16,6 +16,8 @@ pub(super) struct Links<'a> {
     of: Vec<Vec<(usize, bool)>>,
     /// For each node, how many of its links were late and have turned out whole.
     troubles: Vec<usize>,
+    /// The same, added up over earlier surveys.
+    earlier_troubles: Vec<usize>,
 }
 
 /// Some nodes that mostly reach each other. For each node, whether it is one of them.
@@ -42,16 +44,25 @@ impl<'a> Links<'a> {
             links.sort_unstable_by_key(|(to, is_whole)| (*to, !is_whole));
             links.dedup_by_key(|(to, _)| *to);
         }
-        Self { nodes, of, troubles: vec![0; nodes.len()] }
+        Self { nodes, of, troubles: vec![0; nodes.len()], earlier_troubles: vec![0; nodes.len()] }
     }
 
     /// The same, but ties go against the ends of the `late` links. TCP gets most calls through a lossy port in the end, so
     /// the one that it has not says nothing of which end is to blame.
-    pub fn with_late(mut self, late: &BTreeSet<[Slot; 2]>) -> Self {
+    ///
+    /// Between the two ends of a link, those of `earlier` surveys count too.
+    pub fn with_late<'b>(
+        mut self,
+        late: &BTreeSet<[Slot; 2]>,
+        earlier: impl Iterator<Item = &'b BTreeSet<[Slot; 2]>> + Clone,
+    ) -> Self {
         for (node, links) in self.of.iter().enumerate() {
             let ends = |other: usize| [self.nodes[node.min(other)].slot, self.nodes[node.max(other)].slot];
-            self.troubles[node] =
-                links.iter().filter(|(other, is_whole)| *is_whole && late.contains(&ends(*other))).count();
+            let count = |late: &BTreeSet<_>| {
+                links.iter().filter(|(other, is_whole)| *is_whole && late.contains(&ends(*other))).count()
+            };
+            self.earlier_troubles[node] = earlier.clone().map(count).sum();
+            self.troubles[node] = count(late);
         }
         self
     }
@@ -121,8 +132,9 @@ impl<'a> Links<'a> {
     fn cover_cuts(&self) -> Vec<NodeId> {
         let mut stays = vec![true; self.nodes.len()];
         let mut cuts = Vec::from_iter((0..self.nodes.len()).map(|node| self.count(node, &stays, false)));
-        let rank =
-            |cuts: &[usize], node: usize| (cuts[node], self.troubles[node], self.nodes[node].generation);
+        let rank = |cuts: &[usize], node: usize| {
+            (cuts[node], self.troubles[node] + self.earlier_troubles[node], self.nodes[node].generation)
+        };
         while let Some(worst) =
             (0..cuts.len()).max_by_key(|node| rank(&cuts, *node)).filter(|node| cuts[*node] > 0)
         {
