@@ -6,6 +6,9 @@
 
 **Cause.** Ganesha takes a link's length by its name, and then its target. A longer one does not fit.
 
-**Fix.** None was tried. The kernel can answer the first of those without the node, which so cannot tell what the thread has seen.
+**Fix.** On an exported mount, Ganesha's `name_to_handle_at` and `readlinkat` find the link that their thread's last lookup has found (`fuse/src/calls/servers.rs`).
+It had been thought that the kernel could answer the first step without the node. But the name of a link is never trusted.
 
-**Test.** `each_nfs_lookup_finds_a_link_that_a_job_keeps_pointing_elsewhere` in `tests/workstations/gateways.rs`, a known race.
+**What is left.** The old link is freed a second after its removal. A thread that takes longer fails as before.
+
+**Test.** `each_nfs_lookup_finds_a_link_that_a_job_keeps_pointing_elsewhere` in `tests/workstations/gateways.rs`.

@@ -336,9 +336,7 @@ fn over_nfs_a_directory_that_another_node_has_moved_has_its_new_parent() {
 
 #[test]
 fn each_nfs_lookup_finds_a_link_that_a_job_keeps_pointing_elsewhere() {
-    allmend_env::known_race("ganesha-reads-a-link-in-steps", "Errno 10006", || {
-        expect_guarded(Gateway::ganesha, "links")
-    });
+    expect_guarded(Gateway::ganesha, "links");
 }
 
 /// The calls of `exactness::access` that both protocols have.

@@ -257,6 +257,11 @@ pub trait Kernel {
         Box::pin(async { false })
     }
 
+    /// The same for a `name_to_handle_at` or a `readlinkat`.
+    fn is_examining_link(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
     /// Says where to find the generation of an inode, without which the node's own calls cannot open its file handle.
     fn learn_generations(&self, _of: Generations) {}
 

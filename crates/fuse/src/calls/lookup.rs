@@ -194,7 +194,13 @@ impl Adapter {
         let (mut is_overlays, mut outwaited) = (None, None);
         loop {
             let heard = self.moves.heard();
-            let found = self.find(parent, name, &sender, need, obstacle).await;
+            let mut found = self.find(parent, name, &sender, need, obstacle).await;
+            if self.is_exported() {
+                let present = found.as_ref().ok().map(|it| it.entry);
+                if let Some(entry) = Box::pin(self.link_in_hand(sender.thread(), name, present)).await {
+                    found = Ok(Found { entry, handle: None, doubts: None });
+                }
+            }
             match (self.in_overlays_hand(name), is_overlays) {
                 (None, _) | (_, Some(false)) => {}
                 (Some(_), None) => {

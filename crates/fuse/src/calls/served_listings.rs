@@ -100,6 +100,11 @@ impl Adapter {
     /// What `name` was in `dir`, where it is no longer, if `thread` is serving a listing that has shown it.
     pub(super) async fn as_listed(&self, dir: FileId, name: &[u8], thread: u32) -> Option<Entry> {
         let file = self.served_listings.find(thread, |listed, shown, _| (listed, shown) == (dir, name))?;
+        self.former_entry(file).await
+    }
+
+    /// What a lookup would have found just before `file` lost its name.
+    pub(super) async fn former_entry(&self, file: FileId) -> Option<Entry> {
         let attr = match self.fs.getattr(file).await {
             Ok(attr) => attr,
             Err(_) => self.fs.last_attr(file).await?,

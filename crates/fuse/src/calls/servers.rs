@@ -3,15 +3,19 @@
 //! - Ganesha truncates and links as root. So no truncate keeps set-ID bits, root links no file that has them, and
 //!   Ganesha links only what every writer of the new directory could, or a new file among the writers of its own.
 //! - Ganesha syncs for all its clients through one descriptor. So a sync that has failed goes on failing for that process.
+//! - Ganesha takes a link's length, handle and target by three walks. So the last two find the link that the first has found.
 //! - Samba removes or renames an open file by the name that it remembers. So it may take a name only from a file that it has open.
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
 
-use allmend_fs::{FileId, Permissions};
+use allmend_env::{Instant, now};
+use allmend_format::inode::FileKind;
+use allmend_fs::{Entry, FileId, Permissions};
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
 
+use super::sightings::make_room;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::Name;
 use crate::protocol::abi::NodeId;
@@ -23,6 +27,8 @@ const MADE_MAX: usize = 1024;
 pub struct Servers {
     /// The files that were last made here, and where. Their makers link them to publish them, or to take a lock.
     made: RefCell<VecDeque<(FileId, FileId)>>,
+    /// The symbolic link that each thread's last lookup has found, and when.
+    links: RefCell<FxHashMap<u32, (Name, FileId, Instant)>>,
     /// The processes whose sync of a file has failed, since it was last emptied.
     failed_syncs: RefCell<FxHashMap<FileId, Vec<Option<u32>>>>,
 }
@@ -61,6 +67,36 @@ impl Adapter {
     pub(super) fn is_ganesha(&self, thread: u32) -> bool {
         let program_of = |thread| self.cache.kernel.program_of(thread);
         program_of(thread).and_then(|it| program_of(it.process)).is_some_and(|it| it.name == "ganesha.nfsd")
+    }
+
+    /// The link that `thread` must find under `name`, in place of what is `present`.
+    pub(super) async fn link_in_hand(
+        &self,
+        thread: u32,
+        name: &Name,
+        present: Option<Entry>,
+    ) -> Option<Entry> {
+        let last = self.servers.links.borrow_mut().remove(&thread);
+        let mut former = None;
+        if let Some((_, link, _)) =
+            last.filter(|(last, link, _)| last == name && present.is_none_or(|it| it.file != *link))
+            && self.is_ganesha(thread)
+            && self.cache.kernel.is_examining_link(thread).await
+        {
+            former = self.former_entry(link).await;
+        }
+        if let Some(link) = former.or(present).filter(|it| it.kind == FileKind::Symlink) {
+            let mut links = self.servers.links.borrow_mut();
+            make_room(&mut links, |(.., at)| *at);
+            links.insert(thread, (name.clone(), link.file, now()));
+        }
+        former
+    }
+
+    /// Whether `thread` is at work on that link, which it then opens by its handle.
+    pub(super) fn has_link_in_hand(&self, thread: u32, file: FileId) -> bool {
+        self.servers.links.borrow().get(&thread).is_some_and(|(_, link, _)| *link == file)
+            && self.is_ganesha(thread)
     }
 
     pub(super) fn note_served_creation(&self, file: FileId, dir: FileId) {

@@ -334,6 +334,11 @@ impl Kernel for Device {
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
+    fn is_examining_link(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
+        let look = spawn_blocking(move || purposes::is_examining_link(thread));
+        look.map(Result::unwrap_or_default).boxed_local()
+    }
+
     fn learn_generations(&self, of: allmend_fuse::Generations) {
         _ = self.own_calls.generations.set(of);
     }
