@@ -22,11 +22,14 @@ Discovery is exempt, since arrays keep other secrets for it, or none. It was als
 `allmend up` makes both secrets if it is given none. Had its disk then demanded them, `allmend status URL` would have stopped working. So that disk, which admits only its owner anyway, takes a login without a secret too.
 A mount by hand that leaves out `--chap-file` gets no proof, on this disk as on any other.
 
+With one secret, a new mount for all users now refuses a port of its own machine on which another ordinary user listens (`cli/src/listeners.rs`). Root can still mount such a disk, with the second secret or `--trust-local-users`.
+On another machine only a secret can tell an impostor from the disk. To demand the second always would shut out every array that is set up with one.
+
 The serial number has since given way to [the LUN's designator](two-luns-in-one-url.md), which has 60 of its bits.
 
 ## Test
 
-`cli/tests/security.rs`: `a_node_sends_nothing_to_a_user_who_takes_the_port_of_its_dead_disk`, and the one after it.
+`cli/tests/security.rs`: `a_node_sends_nothing_to_a_user_who_takes_the_port_of_its_dead_disk`, and the two after it.
 `tests/commands/wrong_disk.rs`: `a_new_mount_of_ups_disk_does_not_take_another_disk_on_the_same_port_for_its_own`.
 
 ## Cost

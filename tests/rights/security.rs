@@ -72,6 +72,23 @@ fn a_node_sends_nothing_to_a_user_who_takes_the_port_of_its_dead_disk() {
 }
 
 #[test]
+fn nor_does_a_new_mount_whose_secret_is_only_its_own() {
+    let farm = Farm::empty(Setup::default());
+    let mut listen = Command::new("setpriv");
+    listen.args("--reuid 7000 /usr/bin/python3 -uc".split(' ')).arg(
+        "import socket; server = socket.create_server(('127.0.0.1', 0)); print('port', server.getsockname()[1]); server.accept()",
+    );
+    let impostor = farm.start(listen);
+    let url = impostor.wait_for_log("port ").trim().replace("port ", "iscsi://127.0.0.1:");
+    let dir = farm.dir().join("place");
+    fs::create_dir(&dir).unwrap();
+    let mut mount = allmend(["mount", &url, "--chap-file", write_secret(&farm.dir().join("chap"), 0o600)]);
+    mount.arg(dir).env_remove(allmend_rig::TRUST_LOCAL_USERS);
+    farm.run_command(mount).expect_refusal("user 7000 listens");
+    impostor.kill();
+}
+
+#[test]
 fn a_node_with_a_secret_sends_nothing_to_a_disk_that_does_not_know_it() {
     let secrets = Farm::empty(Setup::default());
     let chap = vec!["--chap-file", write_secret(&secrets.dir().join("chap"), 0o600)];

@@ -116,6 +116,19 @@ impl DiskArgs {
         Ok(FOUND_OPEN.is_completed())
     }
 
+    /// Fails if another user of this machine answers for the disk, and need not prove that he is it.
+    pub fn expect_no_stranger(&self) -> anyhow::Result<()> {
+        let is_proved = self.options()?.chap.is_some_and(|chap| chap.target.is_some());
+        match crate::listeners::stranger_at(&self.url).filter(|_| !is_proved) {
+            Some(uid) => anyhow::bail!(
+                "user {uid} listens at {}, and may only pass for the disk; add the disk's own secret to --chap-file \
+                 as a second line, or give --trust-local-users",
+                self.url
+            ),
+            None => Ok(()),
+        }
+    }
+
     fn warners_options(&self) -> anyhow::Result<Options> {
         Ok(Options { on_open_disk: Some(warn_of_open_disk), ..self.writers_options()? })
     }

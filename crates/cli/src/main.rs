@@ -11,6 +11,7 @@ mod grow;
 mod help;
 mod inspect;
 mod leaving;
+mod listeners;
 mod manual;
 mod measure;
 mod memory;

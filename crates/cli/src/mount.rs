@@ -332,8 +332,14 @@ impl Args {
             None => None,
         };
         let join = async {
+            let is_wary = !self.trust_local_users && allmend_mount::single_user_notice().is_none();
+            if is_wary {
+                self.disk.expect_no_stranger()?;
+            }
             let disk = self.disk.connect_for_streams(self.read_sessions).await?;
-            if !self.trust_local_users && allmend_mount::single_user_notice().is_none() {
+            if is_wary {
+                // He may have come while the login was being tried.
+                self.disk.expect_no_stranger()?;
                 ensure!(
                     !self.disk.admits_anyone().await?,
                     "{url} asks for no secret, so any user of this machine could take over the volume; have the disk \
