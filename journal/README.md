@@ -167,6 +167,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A wrong clock showed private files](bugs/a-wrong-clock-showed-private-files.md)
 - [A mapping passed its quota without bound](bugs/a-mapping-passed-its-quota.md)
 - [A wrong clock restores an older version](bugs/a-wrong-clock-restores-an-older-version.md)
+- [Spared files pushed out the trash](bugs/spared-files-pushed-out-the-trash.md)
 - [The metrics showed the paths of quotas](bugs/the-metrics-showed-paths.md)
 - [Samba could not delete a link or a resource fork](bugs/samba-could-not-delete-a-link.md)
 - [NFS clients read zeros](bugs/nfs-clients-read-zeros.md)

@@ -59,6 +59,8 @@ pub(crate) struct Trash {
     noted: Notify,
     /// How many blocks of expired files some sweep is about to free, and when the last of them expired.
     being_freed: Cell<Option<(u64, Instant)>>,
+    /// Until when the volume may hold deleted files that were spared for a successor.
+    spared_until: Cell<Instant>,
     /// When all bins were last found empty, unless a record has been seen since.
     found_empty_at: Cell<Option<Instant>>,
     /// How many blocks a full thin disk was last given, and when. It is locked while the disk is given more.

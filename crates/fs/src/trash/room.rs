@@ -24,6 +24,9 @@ const CALL_IN_SHARE: u64 = 1000;
 /// A file that expires before it was trashed is left to its remover's sweep, which comes within this time.
 const SWEPT_WITHIN: Duration = Duration::from_secs(3);
 
+/// The same for one that is no longer spared.
+const SPARED_ARE_SWEPT_WITHIN: Duration = Duration::from_secs(15);
+
 /// Nothing tells how much a thin disk lacks. It gets 16 MiB, and twice as much each time that it is soon full again.
 const PORTION_BLOCKS_MIN: u64 = 1 << 12;
 const PORTION_BLOCKS_MAX: u64 = 1 << 18;
@@ -64,7 +67,11 @@ impl Fs {
             self.trash.found_empty_at.set(self.all_first_records().await?.is_empty().then(env::now));
         }
         let view = self.cluster.view();
-        if !watches_volume || is_stalled(&view) {
+        // Deleted files that are spared for a successor look like used space. A shortage takes those before the trash.
+        if self.others_if_calm().is_none() {
+            self.trash.spared_until.set(env::now() + SPARED_ARE_SWEPT_WITHIN);
+        }
+        if !watches_volume || is_stalled(&view) || env::now() < self.trash.spared_until.get() {
             return Ok(false);
         }
         let usage = self.statfs().await?;

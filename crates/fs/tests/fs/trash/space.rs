@@ -131,3 +131,32 @@ fn no_more_gives_way_than_is_needed_though_its_space_is_slow_to_come() {
         assert_eq!(listed(fs, &Root, "show").await, ["/precious"]);
     });
 }
+
+#[test]
+fn the_trash_does_not_give_way_to_deleted_files_that_are_spared_for_a_successor() {
+    on_volume(256 * MIB, async |rig| {
+        let mut config = allmend_fs::Config::default();
+        config.cluster.rejoins = true;
+        let (stayer, doomed) = (rig.mount().await, rig.mount_with(config).await);
+        let remove = stayer.run(async |fs| {
+            let top = show(fs, WEEK).await;
+            put(fs, top, "shot", &noise(1, 5 * MIB)).await.unwrap();
+            fs.unlink(top, b"shot").await.unwrap();
+        });
+        remove.await;
+        let write = doomed.run(async |fs| {
+            put(fs, fs.root(), "scratch", &noise(2, 20 * MIB)).await.unwrap();
+            fs.sync().await.unwrap();
+        });
+        write.await;
+        rig.kill(&doomed);
+        let fill = stayer.run(async |fs| {
+            fs.unlink(fs.root(), b"scratch").await.unwrap();
+            sleep(SWEPT).await;
+            nearly_fill(fs, fs.root(), "rest").await;
+            sleep(Duration::from_secs(90)).await;
+            assert_eq!(listed(fs, &Root, "show").await, ["/shot"]);
+        });
+        fill.await;
+    });
+}
