@@ -308,6 +308,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Unrelated directories blocked restores](bugs/unrelated-directories-blocked-restores.md)
 - [A change showed on another node before it showed on its own](bugs/a-change-showed-elsewhere-before-at-home.md)
 - [Writes that went backwards took gigabytes](bugs/backward-writes-took-gigabytes.md)
+- [One file held up all of a node's reads](bugs/one-file-held-up-all-reads.md)
 - [A mapping kept a write that the disk had refused](bugs/a-mapping-kept-a-refused-write.md)
 - [A fenced node answered `statfs`](bugs/a-fenced-node-answered-statfs.md)
 - [A file handle was stale though its file existed](bugs/file-handles-do-not-last.md)

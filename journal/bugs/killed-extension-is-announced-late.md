@@ -21,7 +21,7 @@ The same holds for the owner that a `chown` has set, by which a kernel judges a 
 A `chown` that must tell other nodes gives the new owner to its own kernel at the same time, whatever becomes of its caller. The `stat` by which a node does that needs no lock if it leaves the size alone (`Inode::lacks_only_rights`).
 
 A node that has been without its lease checks the size of every open file before its read gate opens again. So `splice` and asynchronous reads there no longer race the news.
-That holds up its reads for at most 3 s, since a file's lock may be with a dead node. A page fault past the old end passes no gate, and still gives `SIGBUS`.
+That holds up [each file's own reads](one-file-held-up-all-reads.md) for at most 3 s, since its lock may be with a dead node. A page fault past the old end passes no gate, and still gives `SIGBUS`.
 
 ## What was tried
 

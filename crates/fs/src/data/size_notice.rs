@@ -211,25 +211,26 @@ impl Fs {
             let has_lost_one = before.gone_in(&view).next().is_some();
             before = view;
             if has_lost_one {
-                self.catch_up_on_open_files().await;
+                for batch in self.files_in_use().chunks(CATCH_UP_BATCH) {
+                    join_all(batch.iter().map(|file| self.catch_up_on_file(*file))).await;
+                }
             }
         }
     }
 
-    /// Gives the kernel the size and the owner of each open file, in case some news of them has not come.
-    pub async fn catch_up_on_open_files(&self) {
-        let Some(kernel) = self.kernel_cache() else { return };
-        let files: Vec<_> =
-            self.open_files.borrow().keys().copied().filter(|file| !file.is_directory()).collect();
-        let catch_up = async |file| {
-            if let Ok(attr) = self.getattr(file).await {
-                kernel.extended(file, attr.size).await;
-                kernel.given_away(attr).await;
-            }
-        };
-        let Some(_turn) = self.background_turn() else { return };
-        for batch in files.chunks(CATCH_UP_BATCH) {
-            join_all(batch.iter().copied().map(&catch_up)).await;
+    /// The files that are open here, other than directories.
+    pub fn files_in_use(&self) -> Vec<FileId> {
+        self.open_files.borrow().keys().copied().filter(|file| !file.is_directory()).collect()
+    }
+
+    /// Gives the kernel the size and the owner of `file`, in case some news of them has not come.
+    pub async fn catch_up_on_file(&self, file: FileId) {
+        if let Some(kernel) = self.kernel_cache()
+            && let Some(_turn) = self.background_turn()
+            && let Ok(attr) = self.getattr(file).await
+        {
+            kernel.extended(file, attr.size).await;
+            kernel.given_away(attr).await;
         }
     }
 }

@@ -30,6 +30,7 @@ pub mod messages;
 mod process;
 mod relief;
 mod sweep;
+mod unchecked;
 
 use std::cell::Cell;
 use std::io;
