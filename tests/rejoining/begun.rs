@@ -89,3 +89,24 @@ fn a_change_of_a_file_is_repeated_unless_another_node_has_written_to_it_since() 
     }
     rig.finish();
 }
+
+#[test]
+fn a_confirmed_change_is_not_lost_with_a_neighbours_that_came_after_it() {
+    let rig = Rig::new(&["--confirm-within", "1h"]);
+    rig.shell("mkdir 0/d 0/e");
+    let neighbour = rig.job("os.chdir('e'); pause(); os.mkdir('sub')");
+    let job = rig.job("pause(); os.mkdir('d/sub'); pause('made'); attempt('job', lambda: put('done'))");
+    rig.set_failpoints("fuse.confirm.end hold");
+    job.go("half");
+    rig.node(0).wait_for_failpoint("fuse.confirm.end");
+    rig.set_failpoints("fuse.confirm.end hold\njournal.commit.before_write hold");
+    neighbour.go("half");
+    rig.node(0).wait_for_failpoint("journal.commit.before_write");
+    rig.set_failpoints("journal.commit.before_write hold");
+    job.wait_for_log("at made");
+    rig.replace_node(Fault::Kill, || {});
+    job.go("made");
+    job.expect(&["job: done"]);
+    neighbour.expect(&[]);
+    rig.finish();
+}

@@ -138,3 +138,21 @@ say('done')";
     jobs.iter().for_each(|job| job.expect(&["done"]));
     rig.finish();
 }
+
+#[test]
+fn a_takeover_leaves_none_of_its_own_closes_waiting() {
+    let rig = Rig::new(&[]);
+    rig.shell("cd 1; for name in $(seq 300); do echo > $name; done");
+    let job = rig.job("files = [open(name) for name in os.listdir()]; pause(); say(len(set(map(lambda it: it.read(), files))))");
+    let device = rustix::fs::stat(rig.path(0, "")).unwrap().st_dev;
+    let connection = rustix::fs::major(device) << 20 | rustix::fs::minor(device);
+    rig.end_node(Fault::Kill, || rig.node(0).set_later_failpoints("fuse.takeover.renewed hold"));
+    rig.node(0).wait_for_failpoint("fuse.takeover.renewed");
+    let waiting =
+        rig.shell(&format!("unshare -m sh -c 'mount -t fusectl none /mnt; cat /mnt/{connection}/waiting'"));
+    // The kernel searches these for each reply.
+    assert!(waiting.trim().parse::<u32>().unwrap() < 200, "{waiting} requests are waiting");
+    rig.set_failpoints("");
+    job.expect(&["1"]);
+    rig.finish();
+}

@@ -427,3 +427,23 @@ os.waitid(os.P_PID, job, os.WEXITED | os.WNOWAIT); attempt('agent', lambda: put(
     agent.expect(&["agent: done"]);
     rig.finish();
 }
+
+#[test]
+fn nothing_is_left_to_lose_if_changes_are_to_be_confirmed_at_once() {
+    let rig = Rig::new(&["--confirm-within", "0s"]);
+    rig.put("source", "pixels");
+    let steps = [
+        ("None", ""),
+        ("os.write(fd, b'pixels')", "pixels"),
+        ("os.copy_file_range(os.open('source', os.O_RDONLY), fd, 6)", "pixels"),
+    ];
+    for (name, (step, contents)) in steps.iter().enumerate() {
+        let (node, before) = (node_of(&rig.node(0)).as_raw_nonzero(), mounts(&rig.node(0)));
+        rig.set_failpoints("journal.commit.before_write sleep:50");
+        let script = format!("fd = os.open('{name}', os.O_WRONLY | os.O_CREAT); {step}; os.kill({node}, 9)");
+        assert!(rig.start_job(0, &script).wait().success());
+        wait_until("the successor", || mounts(&rig.node(0)) > before);
+        assert_eq!(rig.get(&name.to_string()), *contents, "{step}");
+    }
+    rig.finish();
+}

@@ -1,6 +1,6 @@
 //! A successor takes back the names that its predecessor has let the kernel trust.
 
-use super::rig::{Fault, Rig};
+use super::rig::{Fault, Job, Rig};
 use crate::common::{keeps_absences, wait_until};
 
 #[test]
@@ -48,5 +48,41 @@ fn a_directory_can_be_renamed_after_two_kills_in_one_rename() {
     job.expect(&["there: None"]);
     rig.renew(Fault::Kill);
     wait_until("the rename", || std::fs::rename(rig.path(0, "y/shot"), rig.path(0, "x/shot")).is_ok());
+    rig.finish();
+}
+
+/// Kills node 0 in a job's rename of its own working directory, once the tables have the new name.
+fn kill_in_a_move(rig: &Rig, then: &str, meanwhile: impl FnOnce()) -> Job {
+    rig.shell("cd 1; mkdir -p x/shot y z; for dir in x y z; do printf $dir > $dir/which; done");
+    let job = rig.job(&format!(
+        "os.chdir('x/shot'); pause(); attempt('rename', lambda: os.rename(ROOT + 'x/shot', ROOT + 'y/shot')); {then}"
+    ));
+    rig.set_failpoints("fs.move.before_announcing hold");
+    job.go("half");
+    rig.node(0).wait_for_failpoint("fs.move.before_announcing");
+    rig.replace_node(Fault::Kill, meanwhile);
+    job
+}
+
+#[test]
+fn a_directory_whose_rename_a_successor_has_finished_follows_later_moves() {
+    let rig = Rig::new(&[]);
+    let job = kill_in_a_move(&rig, "pause('moved'); say(get('../which'))", || {});
+    job.wait_for_log("at moved");
+    rig.shell("mv 1/y/shot 1/z");
+    job.go("moved");
+    job.expect(&["rename: None", "z"]);
+    rig.finish();
+}
+
+#[test]
+fn one_whose_rename_stays_in_doubt_does_not_lead_to_its_old_parent() {
+    let rig = Rig::new(&[]);
+    let job = kill_in_a_move(&rig, "say(get('../which'))", || {
+        rig.shell("cd 1; touch x y y/shot");
+        rig.node(0).set_later_failpoints("fuse.follow.begin sleep:100");
+    });
+    job.wait();
+    assert!(job.log().ends_with("\ny\n"), "{}", job.log());
     rig.finish();
 }

@@ -5,7 +5,8 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use allmend_torture::calls::{Way, has_readable_io_uring};
 
-use super::rig::Rig;
+use super::rig::{Fault, Rig, node_of};
+use crate::common::wait_until;
 
 #[test]
 fn an_upgrade_doubles_no_piece_of_an_append_of_many_segments() {
@@ -73,5 +74,67 @@ say(os.fstat(fd).st_size % 1024 == 0)",
     );
     rig.upgrade();
     job.expect(&["True"]);
+    rig.finish();
+}
+
+#[test]
+fn the_first_write_of_many_segments_after_a_takeover_is_whole() {
+    for fault in [Fault::Kill, Fault::Upgrade] {
+        let rig = Rig::new(&[]);
+        fs::write(rig.path(1, "table"), "o".repeat(1024)).unwrap();
+        let job =
+            rig.job("fd = os.open('table', os.O_WRONLY); pause(); say(os.pwritev(fd, [b'n'] * 1024, 0))");
+        rig.renew(fault);
+        rig.set_failpoints("fuse.write.before_reply hold");
+        job.go("half");
+        rig.node(0).wait_for_failpoint("fuse.write.before_reply");
+        assert_eq!(rig.get("table"), "n".repeat(1024));
+        rig.set_failpoints("");
+        job.expect(&["1024"]);
+        rig.finish();
+    }
+}
+
+#[test]
+fn a_thread_that_was_lowering_a_size_at_the_kill_clears_none_of_the_successors_pages() {
+    let rig = Rig::new(&[]);
+    rig.put("scene", "longer");
+    let job = rig.job(
+        "pages = mmap.mmap(os.open('scene', os.O_RDONLY), 0, prot=mmap.PROT_READ); pause()
+say('at call'); pages[0]; pause('filled'); say(pages[:])",
+    );
+    rig.set_failpoints("fuse.read.begin hold");
+    job.go_until_asleep_in(&["request_wait", "folio", "page"]);
+    rig.node(0).wait_for_failpoint("fuse.read.begin");
+    let cutter = rig.start_job(1, "os.truncate('scene', 2)");
+    let node = node_of(&rig.node(0)).as_raw_nonzero();
+    let is_asleep = || rig.shell(&format!("cat /proc/{node}/task/*/wchan || true")).contains("folio");
+    wait_until("the node to wait for the page", is_asleep);
+    rig.replace_node(Fault::Kill, || _ = rig.shell("printf cals >> 1/scene"));
+    cutter.expect(&[]);
+    wait_until("that thread to end", || !is_asleep());
+    job.go("filled");
+    let has_failed = job.wait().signal() == Some(libc::SIGBUS);
+    assert!(has_failed || job.log().contains("b'locals'"), "{}", job.log());
+    rig.finish();
+}
+
+#[test]
+fn no_output_gets_a_gap_on_a_kernel_that_sends_no_request_again() {
+    let rig = Rig::new(&["--oldest-kernel"]);
+    rig.put("frame", "old");
+    let script = rig.job(
+        "frame = os.open('frame', os.O_WRONLY); pause()
+def step():
+    os.dup2(frame, 1)
+    try: os.write(1, bytes(65536))
+    except OSError: pass
+ending(child(step)); ending(child(lambda: attempt('next', lambda: put('done'))))",
+    );
+    rig.set_failpoints("mount.copies.long_request stop");
+    script.go("half");
+    rig.node(0).wait_for_failpoint("mount.copies.long_request");
+    rig.replace_node(Fault::Kill, || {});
+    script.expect(&["next: EIO"]);
     rig.finish();
 }

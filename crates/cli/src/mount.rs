@@ -57,6 +57,7 @@ pub struct Args {
     #[arg(long, requires = "rejoin")]
     reload: bool,
     /// With --rejoin: how soon a change is committed that nobody has asked to be. A job fails if a fence comes sooner.
+    /// With 0s every write waits for the disk, and no job can lose one.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "5ms")]
     confirm_within: Duration,
     /// It does nothing. A supervisor of 0.2.0 that was given it passes it to each node that it starts.
@@ -218,8 +219,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     allmend_env::block_on(async {
         // With no time at all, the rounds of confirming would leave none for the work that they wait for.
-        let confirm_within = args.confirm_within.max(Duration::from_micros(100));
-        let care = Care { confirm_within, is_exported: args.export };
+        let care = Care { confirm_within: args.confirm_within, is_exported: args.export };
         let link = if args.rejoin { Some(Rc::new(Link::open(care).await?)) } else { None };
         match link.clone().zip(link.as_ref().and_then(|link| link.volume())) {
             Some((link, volume)) => args.succeed(link, volume).await,

@@ -63,6 +63,8 @@ pub struct Truncator {
     holds_lock: bool,
     /// Whether it is the node's own `stat`, which says when it has left, and is behind no call until then.
     is_own: bool,
+    /// Whether an earlier node has answered it, so that nothing is known of its call.
+    is_inherited: Cell<bool>,
     is_watched: Cell<bool>,
     /// Whether the node has failed to reach the inode, and so cannot wait for its lock.
     is_out_of_reach: Cell<bool>,
@@ -144,16 +146,25 @@ impl Inode {
     /// Forgets the truncators that have left. With no pages to clear, a thread that has run is as good as gone. But it may
     /// be asleep on a page whose `READ` has yet to be sent, if it is a writer or the inode is open for reading.
     pub(super) fn sift_truncators(&self) {
-        let may_sleep =
-            |it: &Truncator| it.is_writer() || it.is_sure_to_tell() && self.opens.get() > self.writers.get();
+        let may_sleep = |it: &Truncator| {
+            it.is_writer()
+                || it.is_inherited.get()
+                || it.is_sure_to_tell() && self.opens.get() > self.writers.get()
+        };
         let has_gone = |it: &Truncator| {
             it.receipt.has_left() || it.receipt.is_in() && !may_sleep(it) && !self.may_have_pages()
         };
-        for gone in self.size.truncators.borrow_mut().extract_if(.., |it| has_gone(it)) {
+        let mut all = self.size.truncators.borrow_mut();
+        let any_cuts = |all: &[Rc<Truncator>]| all.iter().any(|it| matches!(it.clears, Clears::From(_)));
+        let was_on_record = any_cuts(&all);
+        for gone in all.extract_if(.., |it| has_gone(it)) {
             if let Clears::Written(written) = &gone.clears {
                 // The size may have been looked at while it slept.
                 self.size.may_rise_to(written.end);
             }
+        }
+        if was_on_record && !any_cuts(&all) && !self.is_forgotten() {
+            self.record.inspect(|record| record.clear_truncator());
         }
     }
 
@@ -207,6 +218,10 @@ impl Cache {
     pub(super) fn add_truncator(&self, inode: &Inode, thread: u32, clears: Clears, holds_lock: bool) {
         inode.sift_truncators();
         if let Clears::From(size) = clears {
+            inode
+                .record
+                .filter(|_| !inode.is_forgotten())
+                .inspect(|record| record.add_truncator(thread, size));
             inode.file.pages.get().inspect(|pages| pages.witnesses.cut(inode.id, size));
             inode.size.truncators.borrow().iter().for_each(|it| it.cut_to.update(|least| least.min(size)));
         }
@@ -219,6 +234,7 @@ impl Cache {
             clears,
             holds_lock,
             is_own,
+            is_inherited: Cell::new(false),
             is_watched,
             is_out_of_reach: Cell::new(false),
             is_overtaken,
@@ -228,6 +244,16 @@ impl Cache {
             change,
         };
         inode.size.truncators.borrow_mut().push(Rc::new(truncator));
+    }
+
+    /// A thread that an earlier node has sent a size may be asleep on the page of a fill which this one has to answer.
+    pub fn inherit_truncator(&self, inode: &Rc<Inode>) {
+        if let Some((thread, size)) = inode.record.and_then(|record| record.truncator()) {
+            self.add_truncator(inode, thread, Clears::From(size), false);
+            let added = inode.size.truncators.borrow().last().cloned().expect("it was added");
+            added.is_inherited.set(true);
+            self.watch(inode, &added);
+        }
     }
 
     /// Notes that `thread` is being told that it has punched `hole`.

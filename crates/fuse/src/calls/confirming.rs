@@ -6,7 +6,7 @@
 //! redirection, so a write to standard output or error is no exception.
 //!
 //! **On a mount that is not told of `sync` and `syncfs`, that holds with no exception.** Those calls succeed there without
-//! a request, so nothing may be left for them to do.
+//! a request, so nothing may be left for them to do. So it does with a `confirm_within` of zero, for jobs that ignore their closes.
 //!
 //! A handler whose reply the kernel keeps must fix that reply after its last wait. So it is the handler that calls
 //! [`Adapter::confirm_change`], but no handler decides whether to.
@@ -19,16 +19,23 @@ use super::{Adapter, Answer, errno};
 use crate::protocol::abi::Opcode;
 
 impl Adapter {
-    pub(super) fn misses_syncs(&self) -> bool {
-        !self.cache.features.tells_of_syncs
+    pub(super) fn confirms_everything(&self) -> bool {
+        !self.cache.features.tells_of_syncs || self.confirms_at_once()
+    }
+
+    /// Whether such a change can succeed before it is durable.
+    pub(super) fn may_leave_to_close(&self, opcode: Opcode) -> bool {
+        use Opcode::*;
+        opcode == Tmpfile || matches!(opcode, Write | Copy | Create) && !self.confirms_everything()
     }
 
     /// Must follow every change that no close will confirm.
     pub(super) async fn confirm_change(&self) {
-        if self.succession.get().is_some() || self.misses_syncs() {
+        if self.succession.get().is_some() || self.confirms_everything() {
             failpoint("fuse.confirm.begin").await;
             // It fails only if the node has stopped, and then no success is let out.
             _ = Box::pin(self.fs.commit_all()).await;
+            failpoint("fuse.confirm.end").await;
         }
     }
 
@@ -41,7 +48,7 @@ impl Adapter {
 
     /// The same for a file that is made by an `open` with these `flags`.
     pub(super) async fn confirm_creation(&self, flags: u32) {
-        if rights_for(flags) & WRITE == 0 || self.is_exported() || self.misses_syncs() {
+        if rights_for(flags) & WRITE == 0 || self.is_exported() || self.confirms_everything() {
             self.confirm_change().await;
         }
     }
@@ -62,7 +69,7 @@ impl Adapter {
         if answer.is_ok() && !is_exempt(opcode) && now() >= self.fs.cluster().lease_end() {
             Box::pin(self.fs.cluster().lease()).await.map_err(|stopped| errno(stopped.into()))?;
         }
-        if answer.is_ok() && self.misses_syncs() && is_change(opcode) {
+        if answer.is_ok() && self.confirms_everything() && is_change(opcode) {
             self.fs.expect_not_stopped().map_err(errno)?;
         }
         answer

@@ -51,7 +51,7 @@ impl Adapter {
         inode.attributes.rights.outlast_storing().await;
         let (sender, mut copied) = (self.sender(request), 0);
         let outcome = self.copy_steps(inode, [&source, &target], &copy, (&sender, thread), &mut copied).await;
-        if self.misses_syncs() {
+        if self.confirms_everything() {
             self.fs.sync_own(&target.handle).await.map_err(errno)?;
         }
         if self.interrupts.is_unwanted(request) {

@@ -68,6 +68,8 @@ struct Stray {
     given_before: usize,
     /// The directories for whose sake this node has had its dentry dropped.
     dropped_for: BTreeSet<FileId>,
+    /// See [`Cause::HalfRenamed`].
+    is_half_renamed: bool,
 }
 
 #[derive(Default)]
@@ -84,6 +86,8 @@ pub enum Cause {
     Moved(Option<Place>),
     /// The kernel may have dropped its dentry.
     Dropped,
+    /// An earlier node may have given it a name by a rename of which the kernel has not heard.
+    HalfRenamed,
     /// This thread is being given it at this place, and may or may not get the dentry there.
     Fetched(u32, Name, Place),
 }
@@ -148,9 +152,10 @@ impl Following {
             .is_some_and(|stray| stray.given.iter().any(|(name, thread)| is_it(name, *thread)))
     }
 
-    /// Whether a lookup may have moved the dentry of `inode` away from the name that it has.
+    /// Whether the dentry of `inode` may be elsewhere than under the name that it has.
     pub fn is_adrift(&self, inode: &Inode) -> bool {
         self.was_given(inode, |name, _| Some(name) != inode.name().as_ref())
+            || self.strays.borrow().get(&inode.id.0).is_some_and(|stray| stray.is_half_renamed)
     }
 
     pub fn was_given_as(&self, inode: &Inode, name: &Name) -> bool {
@@ -203,7 +208,7 @@ impl Adapter {
     /// some moment after this call, or need not be. It is false if that cannot be done.
     pub(super) fn follow(&self, inode: &Rc<Inode>, cause: Cause) -> impl Future<Output = bool> + use<> {
         let (mut strays, (tell, told)) = (self.following.strays.borrow_mut(), oneshot::channel());
-        let Stray { next, given, .. } = strays.entry(inode.id.0).or_insert_with(|| {
+        let Stray { next, given, is_half_renamed, .. } = strays.entry(inode.id.0).or_insert_with(|| {
             let this = self.this.upgrade().expect("it is in use");
             spawn(this.bring_home(inode.clone()));
             Stray::default()
@@ -213,6 +218,7 @@ impl Adapter {
         match cause {
             Cause::Moved(guess) => next.guess = guess.or(next.guess.take()),
             Cause::Dropped => next.must_walk = true,
+            Cause::HalfRenamed => (next.must_walk, *is_half_renamed) = (true, true),
             Cause::Fetched(thread, name, place) => {
                 (next.guess, next.must_walk) = (Some(place), true);
                 given.push((name, thread));

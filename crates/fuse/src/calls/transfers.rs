@@ -245,7 +245,7 @@ impl Adapter {
         open.rereads.written.note(offset, size.into(), by);
         failpoint("fuse.write.before_reply").await;
         if has(libc::O_DSYNC)
-            || self.misses_syncs()
+            || self.confirms_everything()
             || self.is_redirected(&open, thread)
             || self.is_closed_unheard(&open, &write, has(libc::O_DIRECT)).await
         {

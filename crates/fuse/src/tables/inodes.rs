@@ -22,6 +22,8 @@ const PAGES: usize = 5;
 const FILE: usize = 6;
 const PARENT: usize = 8;
 const NAME: usize = 9;
+/// The last thread that may still be clearing pages, if any, and in the next word from which size on.
+const TRUNCATOR: usize = WORDS - 2;
 
 /// In place of the size, for an inode that only keeps its id from being used: before its first `FORGET`, and after.
 const DISOWNED: [u64; 2] = [u64::MAX, u64::MAX - 1];
@@ -44,7 +46,9 @@ impl Tables {
         self.header.set(Field::LastInode, id.0.max(self.header.get(Field::LastInode)));
         let [first, second]: [u64; 2] = zerocopy::transmute!(file);
         let (mode, owner) = (pair(told.rdev, told.mode), pair(told.uid, told.gid));
-        InodeRecord(self.inodes.add(&[id.0, 1, mode, owner, told.size, 0, first, second, 0, 0]))
+        let record = InodeRecord(self.inodes.add(&[id.0, 1, mode, owner, told.size, 0, first, second, 0, 0]));
+        record.clear_truncator();
+        record
     }
 
     pub(crate) fn remove_inode(&self, record: InodeRecord) {
@@ -131,11 +135,24 @@ impl InodeRecord {
     pub fn set_name(self, parent: NodeId, name: &[u8]) {
         self.clear_name();
         self.0.set(PARENT, parent.0);
-        self.0.set_bytes(NAME, name.get(..name.len().min(8 * (WORDS - NAME - 1))).unwrap_or_default());
+        self.0.set_bytes(NAME, name.get(..name.len().min(8 * (TRUNCATOR - NAME - 1))).unwrap_or_default());
     }
 
     pub fn clear_name(self) {
         self.0.set(NAME, 0);
+    }
+
+    pub fn truncator(self) -> Option<(u32, u64)> {
+        Some((self.0.get(TRUNCATOR) as u32, self.0.get(TRUNCATOR + 1))).filter(|(thread, _)| *thread != 0)
+    }
+
+    pub fn add_truncator(self, thread: u32, size: u64) {
+        self.0.set(TRUNCATOR + 1, self.truncator().map_or(size, |(_, least)| least.min(size)));
+        self.0.set(TRUNCATOR, thread.into());
+    }
+
+    pub fn clear_truncator(self) {
+        self.0.set(TRUNCATOR, 0);
     }
 
     pub fn may_have_pages(self) -> bool {

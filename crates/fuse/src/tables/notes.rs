@@ -151,6 +151,16 @@ impl Tables {
         }
     }
 
+    /// For a change of which only the `start` is known. It fails as one that had begun, so its job is barred if it could miss that.
+    pub fn doubt_unless_kept(&self, start: &Request) {
+        let unique = start.header.unique;
+        if self.note(Note::Request(unique)).is_empty()
+            && self.begun.records().all(|mark| mark.get(0) != unique)
+        {
+            self.begun.add(&[unique]);
+        }
+    }
+
     /// The numbers of the requests that have notes, oldest first.
     pub fn noted_requests(&self) -> Vec<u64> {
         self.notes.borrow().notes.keys().filter_map(|name| name.checked_sub(Note::FIRST_REQUEST)).collect()

@@ -8,6 +8,7 @@ use std::sync::atomic::Ordering::SeqCst;
 use allmend_fuse::protocol::request::Request;
 use allmend_fuse::tables::Tables;
 use bytes::Bytes;
+use futures::FutureExt;
 use rustix::io::Errno;
 
 use super::requests::{finish_read, take_request};
@@ -31,6 +32,9 @@ pub fn read_and_keep(device: &OwnedFd, buffer: &mut Vec<u8>, tables: &Tables) ->
         usize::try_from(len)
             .map_err(|_| Errno::from_io_error(&std::io::Error::last_os_error()).unwrap_or(Errno::IO))
     })?;
+    if len > start.len() {
+        allmend_env::failpoint("mount.copies.long_request").now_or_never();
+    }
     start.iter_mut().zip(inbox_bytes(tables)).take(len).for_each(|(place, byte)| _ = place.write(byte));
     // SAFETY: the start has just been written, and the kernel has written the rest.
     unsafe { buffer.set_len(len) };
@@ -39,11 +43,14 @@ pub fn read_and_keep(device: &OwnedFd, buffer: &mut Vec<u8>, tables: &Tables) ->
     Ok(bytes)
 }
 
-/// For a successor. It keeps the request that its predecessor had only just read, unless that is too long for the inbox.
+/// For a successor. It keeps the request that its predecessor had only just read. One that is too long for the inbox is left in doubt.
 pub fn empty_inbox(tables: &Tables) {
     let bytes = Bytes::from_iter(inbox_bytes(tables));
     let len = u32::from_ne_bytes(*bytes.first_chunk().expect("it has room for a header")) as usize;
-    keep(tables, if len <= bytes.len() { bytes.slice(..len) } else { Bytes::new() });
+    if len > bytes.len() {
+        Request::from_bytes(bytes.clone()).inspect(|start| tables.doubt_unless_kept(start));
+    }
+    keep(tables, bytes.slice(..len.min(bytes.len())));
 }
 
 fn keep(tables: &Tables, request: Bytes) {

@@ -110,7 +110,10 @@ impl Adapter {
         request: &mut Request,
     ) -> (Answer, Option<Admitted>) {
         let (thread, unique) = (request.header.thread, request.header.unique & !RESENT);
-        if self.cache.kernel.is_ours(thread) || self.following.is_walking(thread) {
+        let (kind, handle) = (Kind::of(opcode, request), handle_of(opcode, request));
+        // A release names no thread. Only the node's own opens get this handle.
+        let is_own_release = kind == Kind::Release && handle == Some(0);
+        if is_own_release || self.cache.kernel.is_ours(thread) || self.following.is_walking(thread) {
             // The takeover and the hand-over depend on these, and they end with this process.
             let mut answer = self.carry_out(opcode, request).await;
             answer
@@ -124,7 +127,6 @@ impl Adapter {
         }
         let mut admitted =
             Admitted { succession: succession.clone(), unique, mark: Rc::default(), is_working: false };
-        let (kind, handle) = (Kind::of(opcode, request), handle_of(opcode, request));
         let answer = loop {
             if succession.phase.get() != Phase::Serving
                 && let Err(errno) = Box::pin(self.wait_outside(succession, opcode, kind, request)).await
@@ -315,7 +317,9 @@ impl Adapter {
         succession.note_dropped_writes(&self.fs);
         self.record_descriptor(succession, opcode, handle, shown, request, &answer);
         let inodes = [inode.as_deref(), found.as_deref()];
-        if self.record_risks(succession, opcode, kind, handle, inodes, request.header.thread) {
+        let is_confirmed = kind == Kind::Change && answer.is_ok() && !self.may_leave_to_close(opcode);
+        if self.record_risks(succession, (opcode, kind), handle, inodes, request.header.thread, is_confirmed)
+        {
             // The kernel would show it to others without asking.
             answer.iter_mut().for_each(Reply::grant_nothing);
         }

@@ -39,6 +39,8 @@ const IS_BARRED: u64 = 1 << 34;
 const HAS_LOST_WRITE: u64 = 1 << 35;
 /// No node of this mount has had to drop a write since it was opened, so whatever its file counts is no matter for its close.
 const IS_SOUND: u64 = 1 << 40;
+/// Its next `WRITE` is the first of a call.
+const IS_BETWEEN_CALLS: u64 = 1 << 41;
 
 #[derive(Clone, Copy)]
 pub struct Descriptor(pub Record);
@@ -84,6 +86,10 @@ impl Descriptor {
     /// Whether it allows a shared writable mapping.
     pub fn can_store(self) -> bool {
         rights_for(self.flags()) == READ | WRITE
+    }
+
+    pub fn may_be_in_a_call(self) -> bool {
+        !self.has(IS_BETWEEN_CALLS)
     }
 
     pub fn is_unnamed(self) -> bool {
@@ -234,6 +240,15 @@ impl Adapter {
                 }
                 return self.record_unlocks(succession, open.handle.file());
             }
+            (Opcode::Write, _, Some(handle)) => {
+                if let (Some(Descriptor(record)), Ok(open)) =
+                    (succession.descriptors.borrow().get(&handle), self.handle(handle))
+                {
+                    let flag = if open.may_be_in_a_call.get() { 0 } else { IS_BETWEEN_CALLS };
+                    record.set(FLAGS, record.get(FLAGS) & !IS_BETWEEN_CALLS | flag);
+                }
+                return;
+            }
             _ => return,
         };
         let inode = inode.expect("the kernel is being given it");
@@ -250,7 +265,8 @@ impl Adapter {
             }
             Err(_) => (0, 0),
         };
-        let flags = flags | IS_SOUND | if opcode == Opcode::Tmpfile { IS_UNNAMED } else { 0 };
+        let flags =
+            flags | IS_SOUND | IS_BETWEEN_CALLS | if opcode == Opcode::Tmpfile { IS_UNNAMED } else { 0 };
         let (unique, opener, header) = (request.header.unique & !RESENT, caller(), succession.tables.header);
         header.set(Field::LastHandle, opened.max(header.get(Field::LastHandle)));
         let words =

@@ -16,6 +16,7 @@ use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
 use crate::calls::following::Cause;
 use crate::calls::moves::can_move;
+use crate::calls::names::take_rename;
 use crate::protocol::abi::NodeId;
 use crate::protocol::request::Request;
 use crate::tables::Note;
@@ -65,13 +66,10 @@ impl Adapter {
 
     /// For a `rename` that an earlier process had begun. It may have reached the tables, and has not reached the kernel.
     pub(super) fn follow_half_made(&self, rename: &Request) {
-        let parents = [Some(rename.inode()), rename.peek().ok().map(NodeId)];
-        let all = self.cache.inodes.borrow().all();
-        let is_inside = |inode: &&Rc<Inode>| {
-            can_move(inode) && inode.name().is_some_and(|(parent, _)| parents.contains(&Some(parent)))
-        };
+        let Ok((names, _)) = take_rename(&mut rename.clone()) else { return };
+        let moved = names.map(|name| self.cache.inodes.borrow().called(&name).cloned());
         let mut strays = self.succession().tables.note(Note::Strays);
-        strays.extend(all.iter().filter(is_inside).flat_map(|inode| inode.id.0.to_ne_bytes()));
+        strays.extend(moved.iter().flatten().flat_map(|inode| inode.id.0.to_ne_bytes()));
         self.succession().tables.write_note(Note::Strays, &strays);
         self.follow_noted_strays();
     }
@@ -82,7 +80,8 @@ impl Adapter {
         let noted = tables.note(Note::Strays);
         let inodes =
             noted.as_chunks().0.iter().filter_map(|id| self.inode(NodeId(u64::from_ne_bytes(*id))).ok());
-        let following = join_all(inodes.filter(|it| can_move(it)).map(|it| self.follow(&it, Cause::Dropped)));
+        let following =
+            join_all(inodes.filter(|it| can_move(it)).map(|it| self.follow(&it, Cause::HalfRenamed)));
         spawn(async move {
             following.await;
             if tables.note(Note::Strays) == noted {

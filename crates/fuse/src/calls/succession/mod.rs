@@ -154,7 +154,7 @@ pub trait Jobs {
 /// How a node keeps its mount ready for a successor.
 #[derive(Clone, Copy, Debug)]
 pub struct Precautions {
-    /// How long a change that a job depends on may wait for its commit.
+    /// How long a change that a job depends on may wait for its commit. If that is zero, its call waits.
     pub confirm_within: Duration,
     /// Whether a file server uses the mount. It reports that a file is made or changed while it has that open, so no such
     /// change is left for the close to make durable.
@@ -236,6 +236,11 @@ impl Adapter {
     /// Whether some callers must be refused, so that no other thread may answer a request.
     pub fn has_barred_jobs(&self) -> bool {
         self.succession.get().is_some_and(|it| it.jobs.is_any_barred() || it.has_barred_descriptors.get())
+    }
+
+    /// See [`Precautions::confirm_within`].
+    pub(super) fn confirms_at_once(&self) -> bool {
+        self.succession.get().is_some_and(|it| it.precautions.confirm_within.is_zero())
     }
 
     /// See [`Precautions::is_exported`].

@@ -29,6 +29,9 @@ use crate::tables::Record;
 /// How lately the disk must have answered. Jobs that change something within this time after a cut are lost.
 const HEARD_WITHIN: Duration = Duration::from_millis(4);
 
+/// A sleep of no time would not yield.
+const ROUND_MIN: Duration = Duration::from_micros(100);
+
 const RETRY: Duration = Duration::from_secs(1);
 
 /// What is lost along with a change.
@@ -214,15 +217,16 @@ impl Succession {
     /// Has everything committed that somebody depends on, soon after he is entered.
     pub(super) async fn keep_confirming(self: Rc<Self>, fs: Rc<Fs>) {
         let (is_committing, mut last_round) = (Rc::new(Cell::new(false)), now());
+        let pause = self.precautions.confirm_within.max(ROUND_MIN);
         while fs.cluster().why_stopped().is_none() {
             if self.risks.on_commits.borrow().is_empty() && self.risks.on_writes.borrow().is_empty() {
                 self.risks.entered.notified().await;
             }
             // A new file is about to be closed, which confirms all its changes together. Nothing follows a write to a log.
-            let next_round = last_round + self.precautions.confirm_within;
+            let next_round = last_round + pause;
             tokio::select! {
                 biased;
-                () = sleep(self.precautions.confirm_within) => {}
+                () = sleep(pause) => {}
                 () = async { self.risks.hurry.notified().await; sleep_until(next_round).await } => {}
             }
             last_round = now();
@@ -283,15 +287,16 @@ impl Adapter {
         });
     }
 
-    /// Enters whoever comes to depend on something unconfirmed by a reply about these `inodes`. Returns whether anyone does.
+    /// Enters whoever comes to depend on something unconfirmed by a reply about these `inodes`. Nobody does by a change that
+    /// `is_confirmed`, since all else is later. Returns whether the reply shows anything unconfirmed.
     pub(super) fn record_risks(
         &self,
         succession: &Succession,
-        opcode: Opcode,
-        kind: Kind,
+        (opcode, kind): (Opcode, Kind),
         handle: Option<u64>,
         inodes: [Option<&Inode>; 2],
         thread: u32,
+        is_confirmed: bool,
     ) -> bool {
         let mut is_risky = false;
         let job = std::cell::LazyCell::new(|| Stake::Job(succession.jobs.member(thread)));
@@ -312,6 +317,9 @@ impl Adapter {
             let commit = self.fs.open_commit().filter(|_| kind == Kind::Change && opcode != Opcode::Write);
             for what in what.into_iter().chain(commit.map(Unconfirmed::Changes)) {
                 is_risky = true;
+                if is_confirmed {
+                    continue;
+                }
                 let enter = |stake| succession.enter_risk(stake, file, what);
                 match kind {
                     Kind::Fill | Kind::WriteBack => {

@@ -18,7 +18,7 @@ use allmend_fs::{EXECUTE, Error};
 use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::descriptors::Descriptor;
+use super::descriptors::{Descriptor, open_inodes};
 use super::risks::Stake;
 use super::verdict::{LOST_STORES, Verdict};
 use super::{Phase, RESENT, Succession};
@@ -54,6 +54,10 @@ impl Adapter {
         self.handles.go_on_after(tables.header.get(Field::LastHandle));
         let descriptors = tables.handles.records().map(Descriptor).map(|it| (it.handle(), it));
         succession.descriptors.replace(descriptors.collect());
+        // Before any request, since its sender's next one is the proof that a truncator has left.
+        for inode in open_inodes(tables).into_iter().filter_map(|id| self.inode(id).ok()) {
+            self.cache.inherit_truncator(&inode);
+        }
     }
 
     /// Makes the kernel safe to serve, and bars the jobs that have lost something. `unanswered` has the numbers of all
@@ -107,6 +111,7 @@ impl Adapter {
         let need_work =
             inodes.filter(|inode| std::future::ready(inode.opens.get() > 0 || !inode.filled.is_empty()));
         need_work.for_each_concurrent(AT_ONCE, |inode| self.renew(inode)).await;
+        failpoint("fuse.takeover.renewed").await;
         pause_for(FOLLOWING_MAX, self.follow_working_directories(succession)).await;
         let half_made = succession.half_made.borrow().len();
         if half_made > 0 {
@@ -229,7 +234,7 @@ impl Adapter {
             }
             let mapper = self.mapper_for(inode, flags).await;
             self.handles.as_number(number, || self.opened(inode, handle, flags, mapper));
-            self.handle(number).expect("it was added").may_be_in_a_call.set(true);
+            self.handle(number).expect("it was added").may_be_in_a_call.set(descriptor.may_be_in_a_call());
             last = Some(to_wire(&attr));
         }
         if inode.file.is_mapped() {
