@@ -28,6 +28,15 @@ So for a minute after a death, such a rename first commits a new version, unless
 | Going by the names alone | A name that another node has consumed would be made twice, and a claim that a rival has won would pass for ours. |
 | Repeating writes that had returned | Another node may have read the file without them. |
 
+The other half had written something that was not yet durable. [That is gone too](a-script-outlived-its-steps-loss.md#every-write-is-confirmed).
+
+| `torture --rejoin --nodes 12`, on four shared cores | Renders that met a fault | Failed |
+|---|--:|--:|
+| `f300ff80`, release build, 3 minutes | 267 | 14 |
+| With both fixes, development build, 5 minutes | 436 | 2 |
+
+That run barred two jobs for an old page, and had no call in doubt. It is too short to prove 1%.
+
 ## What is left
 
 A call stays in doubt if others have changed every inode that could tell, as with an append to a log that several nodes share. So does a `copy_file_range`, and a change of an extended attribute that cannot be made twice.

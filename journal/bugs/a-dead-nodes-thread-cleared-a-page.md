@@ -15,7 +15,7 @@ The first attempt lost it again. Between a held fill's wait and its being carrie
 
 ## Cost
 
-In this race the page fault takes 10 s, after which the kernel asks again.
+In this race the page fault ends in `SIGBUS` after 30 s, unless the thread gets the page between two of its tries.
 
 ## Test
 

@@ -30,7 +30,7 @@ The first guess was that the new size needed a program's call. It needs only the
 The first takes this circle away. The others hold for any that is not known: **nothing is waited for without a limit while programs wait.** The exception is a trustee that falls silent, which is waited for until its fence.
 
 To overtake the truncator would have been shorter. But its thread outlives the process, and would clear the tail of the page that the successor fills, though the file may have grown again.
-By reading, a node that is *killed* with such a thread asleep leaves the same danger. That has not been seen, or tried.
+A node that is *killed* with such a thread asleep [left the same danger](a-dead-nodes-thread-cleared-a-page.md).
 
 ## Tests
 

@@ -44,11 +44,21 @@ A third tester (a model) found three bugs that those fixes had caused.
 A fourth found one more of the first kind. An append of 3 MiB comes as several requests, and the kernel turns a later one's `EIO` into a short count. The job appended the rest again, so bytes were doubled in 6 of 45 jobs.
 Such an append now bars its job too: `a_job_does_not_append_again_what_a_short_count_has_hidden`.
 
-To confirm every write would end the rest too. It would also take write-behind from every mount of the unit, so it was kept to the descriptors whose close no shell checks.
+## Every write is confirmed
+
+A step that opened a file itself and ignored its `close` could still end with 0, and a new file that stayed empty could be lost in the same way. Nothing can change a status once the closes in `exit` have begun.
+So under `--rejoin` every write and every new file is now durable when it returns. That had been put off for its cost:
+
+| One writer on a busy machine, MiB/s, one run each | 4 KiB | 64 KiB | 1 MiB |
+|---|--:|--:|--:|
+| Committed within 5 ms | 43 | 320 | 177 |
+| Waiting for each commit, as measured by `O_DSYNC` | 3.6 | 52 | 128 |
+
+Its guard is `a_last_step_that_leaves_the_close_to_its_exit_loses_nothing`. The tests that need a lost write now mount with `--confirm-within 5ms`, which was the default, and are otherwise unchanged.
 
 ## What is left
 
-A step that opens a file itself and ignores its `close` can still end with 0. If it is the last, or its starter is not recognised, so does the job. A new file that stays empty can be lost in the same way.
+Nothing tells of a store to a mapping, so a last step that never calls `msync` can lose one and end with 0. So can one that ignores its `close` if `--confirm-within` is raised, for which
 `a_last_step_that_leaves_the_close_to_its_exit_fails_if_it_has_lost_a_write` is expected to fail.
 
 ## Cost

@@ -21,7 +21,7 @@ pub fn loser(rig: &Rig, script: &str) -> Job {
 #[test]
 fn a_job_that_has_lost_a_write_fails_and_the_write_never_lands() {
     for fault in FAULTS {
-        let rig = Rig::new(&[]);
+        let rig = Rig::buffering();
         let neighbour = rig.job("pause(); attempt('put', lambda: put('other'))");
         let job = loser(
             &rig,
@@ -37,7 +37,7 @@ fn a_job_that_has_lost_a_write_fails_and_the_write_never_lands() {
 
 #[test]
 fn so_does_one_that_has_only_read_that_write() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     rig.put("other", "fine");
     let prepare =
         "fd = os.open('lost', os.O_RDONLY); pages = mmap.mmap(fd, 0, prot=mmap.PROT_READ); pause();";
@@ -81,7 +81,7 @@ fn so_does_one_that_held_a_lock_but_not_one_that_had_let_go() {
 
 #[test]
 fn a_job_takes_in_its_other_steps_and_children_that_have_left_its_session() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     let job = loser(
         &rig,
         "def detached(name, wait): os.setsid(); wait and pause('child'); attempt(name, lambda: put(name))
@@ -123,7 +123,7 @@ fn a_change_of_a_name_or_an_attribute_is_durable_when_it_returns() {
 
 #[test]
 fn an_agent_and_its_other_jobs_go_on_though_they_share_the_losers_session() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     let agent = loser(
         &rig,
         "def job(work): return child(lambda: (os.setpgid(0, 0), work()))
@@ -139,7 +139,7 @@ ending(job(lambda: attempt('later', lambda: put('later')))); attempt('agent', la
 
 #[test]
 fn an_agent_that_keeps_its_jobs_in_its_own_group_starts_good_ones_once_the_loser_has_failed() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     let agent = loser(
         &rig,
         "first = child(lambda: (lose(), pause('fail'), attempt('loser', lambda: put('loser'))))
@@ -156,7 +156,7 @@ ending(child(lambda: ending(child(lambda: attempt('later', lambda: put('later'))
 
 #[test]
 fn an_agent_that_has_itself_lost_something_still_launches_jobs_as_their_users() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     rig.shell("chmod 777 1");
     let agent = loser(
         &rig,
@@ -171,7 +171,7 @@ ending(child(lambda: (os.setsid(), os.setuid(7001), attempt('job', lambda: put('
 /// It is one process for many clients, and takes on each one's user for a call.
 #[test]
 fn a_gateway_fails_for_all_its_clients_until_it_is_started_again() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     rig.shell("chmod 777 1");
     let gateway = loser(
         &rig,
@@ -187,7 +187,7 @@ serve(lose); pause(); os.seteuid(7001); serve(lambda: attempt('client', lambda: 
 
 #[test]
 fn the_close_of_a_descriptor_whose_write_is_lost_fails_in_any_process() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     rig.put("lost", "old");
     let agent = rig.job(
         "fd = os.open('lost', os.O_WRONLY); pause()
@@ -224,7 +224,7 @@ storer = child(store); pause(); say(ending(storer)); attempt('put', lambda: put(
 /// Its mapping has no page at the time of the fence, and its descriptor may be another job's.
 #[test]
 fn a_barred_job_cannot_store_to_pages_that_a_neighbour_has_filled_again() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     ["own", "inherited"].iter().for_each(|name| rig.put(name, "old"));
     let job = loser(
         &rig,
@@ -404,7 +404,7 @@ pause(); program.stdin.close(); say(program.wait())",
 
 #[test]
 fn a_job_fails_whose_copy_is_lost() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     [("from", "BAD"), ("to", "old")].iter().for_each(|(name, contents)| rig.put(name, contents));
     let job = rig.job(
         "ends = os.open('from', os.O_RDONLY), os.open('to', os.O_WRONLY); pause()

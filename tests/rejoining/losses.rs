@@ -18,7 +18,7 @@ fn expect_of_daemon(job: &Job, line: &str) {
 
 #[test]
 fn another_jobs_fsync_fails_once_for_a_write_that_is_lost() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     rig.put("lost", "old");
     let syncer = rig.job(
         "fd = os.open('lost', os.O_WRONLY); pause()
@@ -148,7 +148,7 @@ child(lambda: (os.setsid(), memmove(pages, b'BAD', 3), pause(), attempt('daemon'
 
 #[test]
 fn and_one_that_a_barred_job_leaves_behind() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     let job = loser(
         &rig,
         "lose(); pause(); attempt('job', lambda: put('done'))
@@ -173,7 +173,7 @@ fn a_script_fails_whose_step_has_ended_without_hearing_of_its_loss() {
         ("os.setpgid(0, 0)", "os.access('cancel', os.F_OK)", "next: EIO"),
     ];
     for (beginning, end, outcome) in steps {
-        let rig = Rig::new(&[]);
+        let rig = Rig::buffering();
         let script = loser(
             &rig,
             &format!(
@@ -189,7 +189,7 @@ ending(child(lambda: attempt('next', lambda: put('done'))))"
 
 #[test]
 fn an_agents_log_serves_later_jobs_though_one_has_lost_a_line() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     rig.put("log", "old");
     let agent = rig.job(
         "fd = os.open('log', os.O_WRONLY | os.O_APPEND); pause()
@@ -272,7 +272,7 @@ fcntl.lockf(first, fcntl.LOCK_EX); {end}; pause(); attempt('job', lambda: put('{
 
 #[test]
 fn an_upgrade_fails_no_close_for_a_loss_from_before_its_open() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     let _writer = loser(&rig, "lose(); pause()");
     rig.replace_node(Fault::Kill, || {});
     let later = rig.job("fd = os.open('lost', os.O_WRONLY); pause(); attempt('close', lambda: os.close(fd))");
@@ -316,7 +316,7 @@ for name in 'next', 'later': ending(child(lambda: ({beginning}, attempt(name, la
 
 #[test]
 fn an_agent_that_runs_one_job_at_a_time_loses_only_the_job_after_one_that_ended_unheard() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     let agent = loser(
         &rig,
         "def job(work): ending(child(lambda: (os.setsid(), work())))
@@ -330,7 +330,7 @@ for name in 'next', 'later': job(lambda: attempt(name, lambda: put(name)))",
 
 #[test]
 fn a_retry_that_empties_the_file_hears_nothing_of_its_lost_write() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     let earlier =
         rig.job("fd = os.open('lost', os.O_CREAT); pause(); attempt('fsync', lambda: os.fsync(fd))");
     let _writer = loser(&rig, "lose(); pause()");
@@ -343,7 +343,7 @@ fn a_retry_that_empties_the_file_hears_nothing_of_its_lost_write() {
 #[test]
 fn a_last_step_that_leaves_the_close_to_its_exit_fails_if_it_has_lost_a_write() {
     known_bug("a-script-outlived-its-steps-loss", "it has ended with 0", || {
-        let rig = Rig::new(&[]);
+        let rig = Rig::buffering();
         let job = loser(&rig, "lose(); pause()");
         rig.replace_node(Fault::Kill, || job.go("half"));
         assert!(!job.wait().success() || rig.get("lost") != "old", "it has ended with 0");
@@ -417,7 +417,7 @@ count = os.write(fd, data); attempt('rest', lambda: os.write(fd, data[count:]))"
 
 #[test]
 fn a_failed_job_passes_nothing_on_though_its_agent_is_slow_to_wait_for_it() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::buffering();
     let agent = loser(
         &rig,
         "job = child(lambda: (os.setpgid(0, 0), lose(), pause(), os._exit(1)))
@@ -429,8 +429,8 @@ os.waitid(os.P_PID, job, os.WEXITED | os.WNOWAIT); attempt('agent', lambda: put(
 }
 
 #[test]
-fn nothing_is_left_to_lose_if_changes_are_to_be_confirmed_at_once() {
-    let rig = Rig::new(&["--confirm-within", "0s"]);
+fn a_last_step_that_leaves_the_close_to_its_exit_loses_nothing() {
+    let rig = Rig::new(&[]);
     rig.put("source", "pixels");
     let steps = [
         ("None", ""),

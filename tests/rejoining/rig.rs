@@ -68,6 +68,11 @@ impl Rig {
         Self(Farm::with(3, Setup { mount_options, private_network: true, ..Setup::default() }))
     }
 
+    /// One on which a write returns before it is durable, and so can be lost.
+    pub fn buffering() -> Self {
+        Self::new(&["--confirm-within", "5ms"])
+    }
+
     /// Starts a job, and returns when it has come to its first `pause()`.
     pub fn job(&self, script: &str) -> Job {
         let job = self.start_job(0, script);

@@ -56,9 +56,9 @@ pub struct Args {
     // It is an order and no setting, so there is nothing to measure.
     #[arg(long, requires = "rejoin")]
     reload: bool,
-    /// With --rejoin: how soon a change is committed that nobody has asked to be. A job fails if a fence comes sooner.
-    /// With 0s every write waits for the disk, and no job can lose one.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "5ms")]
+    /// With --rejoin: how long after it has returned a write is committed. With 0s it waits for the disk. A longer time is
+    /// faster, but a fence then fails the job, which may miss that if it ignores its close. With --export the default is 5ms.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s", default_value_if("export", "true", "5ms"))]
     confirm_within: Duration,
     /// It does nothing. A supervisor of 0.2.0 that was given it passes it to each node that it starts.
     #[arg(long = "lazy-names", hide = true)]

@@ -1,12 +1,12 @@
 //! What must be durable, or still true, before a call succeeds.
 //!
-//! **On a mount that outlives its node, every change is durable when it returns.** The only exceptions are those that a
-//! close is sure to follow: a write, a copy, and the making of a file that is opened for writing. So a program that has
+//! **On a mount that outlives its node, every change is durable when it returns.** If `confirm_within` is not zero, it
+//! makes exceptions of those that a close is sure to follow: a write, a copy, and the making of a file that is opened for writing. So a program that has
 //! exited has lost nothing, and it does not matter whose job it was a step of. Nobody looks at the close of a shell's
 //! redirection, so a write to standard output or error is no exception.
 //!
 //! **On a mount that is not told of `sync` and `syncfs`, that holds with no exception.** Those calls succeed there without
-//! a request, so nothing may be left for them to do. So it does with a `confirm_within` of zero, for jobs that ignore their closes.
+//! a request, so nothing may be left for them to do.
 //!
 //! A handler whose reply the kernel keeps must fix that reply after its last wait. So it is the handler that calls
 //! [`Adapter::confirm_change`], but no handler decides whether to.
