@@ -20,6 +20,7 @@ If that does not settle it, the write may fill a hole, and otherwise fails with 
 
 The same goes for a caller that may not be traced, if its request has come before its kernel heard of the growth. Such a write has raced the other node's, so no program that takes turns meets the error.
 A descriptor that is writing the file from its start is exempt, or two jobs could not save one file at once.
+So is one that has ever written elsewhere than at the end. Without that, a tester (a model) got `EIO` in 3 of 800 saves of one zip file by two jobs.
 Two such nodes made 4,000 appends by flag, once before this and once after. Before, 1,286 were lost in silence. After, none was, and 1,696 failed.
 
 ## Why there is no fix

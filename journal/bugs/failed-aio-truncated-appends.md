@@ -14,7 +14,7 @@ For a truncate to a size that the kernel has just had, the node looks at the cal
 If the call cannot be seen, that holds when the thread's last write has failed. It answers `EIO` unless the size is right already: the kernel ignores that, and a program is not misled.
 
 A write from a bad address sends no request, so where the call cannot be seen, nothing tells its truncate from a real one. There a truncate is refused if it goes to the kernel's own size while the file is longer.
-Left: a size of zero, which every `O_TRUNC` has, and a request that comes after the kernel has heard of the growth.
+Left: a size of zero, which every `O_TRUNC` has, a descriptor that is [saving the file](append-by-flag-overwrote-appends.md), and a request that comes after the kernel has heard of the growth.
 
 ## Test
 

@@ -13,7 +13,7 @@ A node keeps a file's lock until a thread that has punched it is heard from. Tha
 ## Fix
 
 A thread that `/proc` shows asleep outside any system call is overtaken, like one that waits for something else than a page (`callers::may_wait_for_page`). That takes about a second.
-A second tester got the same stall with `sendfile` in place of the fault. So a thread is also overtaken if its stack shows that it is not clearing the page that it waits for. Only root's node on the host may read stacks; any other can still wait the 10 s.
+A second tester got the same stall with `sendfile` in place of the fault. So a thread is also overtaken if its stack shows that it is not clearing the page that it waits for. Only root's node on the host may read stacks; any other can still wait the 10 s, by reading. With the second test on nodes without `CAP_SYS_PTRACE`, none of 12 runs did. Such a node now also [waits for the inode's lock](a-sleeping-truncator-erased-a-store.md).
 
 ## Test
 

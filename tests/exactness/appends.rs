@@ -576,6 +576,11 @@ fn an_untraced_append_by_flag_overwrites_nothing_in_a_log_and_plain_writes_go_on
         append_during(&farm, "fuse.write.begin", b"x", || save.write_all(part).unwrap());
     }
     assert_eq!(contents(), "fg");
+    // An archive's header is filled in afterwards.
+    save.write_all_at(b"h", 0).unwrap();
+    append_during(&farm, "fuse.write.begin", b"x", || save.write_all(b"i").unwrap());
+    append_during(&farm, "fuse.setattr.begin", b"x", || save.set_len(3).unwrap());
+    assert_eq!(contents(), "hgi");
     drop((log, save));
     farm.finish();
 }

@@ -63,6 +63,7 @@ impl Adapter {
         }
         // `RWF_APPEND` looks like a write at a size that the kernel has had, and `RWF_NOAPPEND` like an append elsewhere.
         let may_append = inode.size.may_have_been(offset);
+        let is_saving = open.rereads.written.is_saving(offset, may_append);
         let is_astray =
             write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
         // Each page gives a request at least one byte.
@@ -120,7 +121,7 @@ impl Adapter {
                 // Two jobs that save one file at once must both succeed.
                 Some(Place::Unknown)
                     if found == Found::MayBeCurrent
-                        && !open.rereads.written.leads_from_start_to(offset)
+                        && !is_saving
                         && self.cache.is_call_hidden(write.thread).await =>
                 {
                     Box::pin(self.unless_overwriting(open, write)).await?
