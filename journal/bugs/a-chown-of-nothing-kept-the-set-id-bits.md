@@ -20,6 +20,8 @@ Where that shows no `chown`, the bits are cleared all the same if the caller may
 
 In the two cases that are left, both calls send the very same requests. To guess `chown` would refuse `fallocate` to a stranger who may write the file, or make root's clear the bits. Nobody gains a right by the bits that stay.
 
+That guess was built, and undone: root's `fallocate` cleared the bits. Whatever the node answers is wrong for one of the two calls.
+
 ## Test
 
 `a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused` and the test after it, in `tests/exactness/rare_calls.rs`.

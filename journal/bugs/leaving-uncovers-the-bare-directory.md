@@ -31,6 +31,9 @@ So does `--seal`, which the helper for `/etc/fstab` always gives. There were thr
 That leaves a machine that boots with its disk away. So `--seal` also sets the flag as the node starts, and a failed mount leaves it. It does so only to an empty directory, or a mistyped `mount` could freeze `/home`.
 It is not the default of `allmend mount`, since scripts that stop a node and remove its directory would break.
 
+The first was later built for every mount, and undone. `rmdir` after `umount` failed, and so did an ordinary user's mount there, since `fusermount3` demands that he may write to it.
+No other state will do: root's job is stopped only by that flag or by a mount, and each stops `rmdir` too.
+
 ## Test
 
 `a_job_that_outlives_its_nodes_leave_saves_nothing_in_the_bare_directory` and `the_bare_directory_can_be_removed_once…`, in `tests/commands/mounting.rs`,

@@ -18,6 +18,8 @@ An ordinary user's node has a child make the clone, in a user and a mount namesp
 
 **Still open where he may have no such namespaces.** His node then goes by the path, as before. To drop the pages instead would have every mapping read again three times a second.
 
+That was written, and undone without a valid run. Each drop can [lose a copy into the mapping](read-into-a-mapping-was-lost.md), which is worse than an `umount` that must be repeated.
+
 ## Test
 
 `a_node_that_saves_stores_never_keeps_its_mount_busy_and_leaves_when_it_is_unmounted`, in `tests/coherence/mapping.rs`.

@@ -74,6 +74,26 @@ before that must be told `ENOENT`, which unhashes the dentry, and nothing hashes
 
 `flock` and `vfs_lock_file` call the file system only if its operations have `flock` or `lock`. `fuse_dir_operations` has neither, and no feature adds them. Nor has `nfs_dir_operations`. `ceph_dir_fops` has both.
 
+## Would a slower node be right?
+
+These arguments are from reading, and have had no second reader. They let a node take any time. They assume only that a call must end though another machine never comes back, and that no right may be gained.
+
+| What is left | Why no wait helps |
+|---|---|
+| An old path from `getcwd` on a silent node | A paused machine cannot be told from one that has lost its power. The rename would have to wait for ever. |
+| `ENOENT` from `getcwd`, `ESTALE` from `..` | A call that has the old parent locked can look the old name up. The dentry cannot move until that is answered. "Absent" unhashes it, and any other answer is false. Nothing shows the node a thread that is about to take that lock. |
+| A held file is freed | Its holder's machine may never answer. A file that is kept for it is never freed, so deleting would make no room. |
+| `EPERM` for a new owner, or from a dead mount | The kernel refuses without a request, and no two kernels can be told at one instant. |
+| A `rename` or an `O_CREAT` that is judged by two moments | A thread can sleep for any time between its requests, so a lock with a limit only narrows this. One without a limit never ends for a refused caller that the node cannot see. For one that it can see, that is possible, and was not built. |
+| `ESTALE` from a `rename` below its target's namesake | The lookups of the two are the same request. To send neither back gives the row above, which takes one race and not two. |
+| `ESTALE` in an overlay | A walk takes its dentry before it sends anything. It can sleep through any number of renames, and its request does not say which inode it has. |
+| `ESTALE` for a handle on a dead mount | Any process can be killed. With none left, the kernel answers. |
+| `ESTALE` for a handle whose id a deleted file has | There are fewer ids than files, and a silent machine may keep any inode. It asks nobody. |
+| A refused lookup detaches mounts | The kernel keeps the dentry only for its own inode, which would let the caller pass, or for a false `ENOMEM` or `EINTR`. |
+
+Three are choices, and have no such argument. A check that cannot give the kernel a new mode fails after 30 tries, where it could hang. The kernel keeps a directory's ACL, with the race that a local disk has, where each step of each walk could ask.
+And a sweep passes over a live node that takes 5 s to answer.
+
 ## Waits that give up
 
 Every bounded wait about names was read for whether it goes on as if it had succeeded.

@@ -315,8 +315,8 @@ impl Args {
     async fn serve(&self, link: Option<Rc<Link>>) -> Result<()> {
         let (url, dir) = (&self.disk.url, self.dir.display());
         check(&self.dir).with_context(|| format!("cannot mount on {dir}"))?;
-        if !allmend_mount::is_dead(&self.dir) {
-            _ = allmend_mount::seal_for_good(&self.dir);
+        if self.seal && !allmend_mount::is_dead(&self.dir) {
+            seal(&self.dir);
         }
         let mut quit = std::pin::pin!(quit_signal()?);
         let signals = QuitSignals::new()?;

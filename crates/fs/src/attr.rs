@@ -141,10 +141,6 @@ impl Fs {
             let to_tell = self.to_tell_of_shrinking(&locked, change.size.unwrap_or(u64::MAX)).await?;
             let to_tell_of_owner = self.to_tell_of_new_owner(&locked, change).await?;
             let has_new_user = change.uid.is_some_and(|uid| uid != locked.fields().uid.get());
-            let to_tell_of_owner = match has_new_user && !file.is_directory() {
-                true => self.members().into_iter().filter(|node| *node != self.cluster.me()).collect(),
-                false => to_tell_of_owner,
-            };
             let loses_sticky_bit = change
                 .permissions
                 .is_some_and(|bits| locked.fields().mode.get() & !bits & libc::S_ISVTX != 0);

@@ -226,7 +226,7 @@ impl OwnCalls {
         let spare = self.spare.borrow().as_ref().and_then(|spare| spare.peek()?.clone());
         let call = self.spawn(|shared| match spare {
             Some(spare) => shared.call_apart(&spare, syncfs).1,
-            None => None,
+            None => shared.call_apart(&shared.root()?, syncfs).1,
         });
         async { call.await.1.is_some() }
     }
