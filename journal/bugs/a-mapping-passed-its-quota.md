@@ -22,6 +22,7 @@ The test that loads first once ran out of its minute, at a load average of over 
 
 Descriptors share their pages, so a program could still load holes through a read-only one, and store to them through another. It seemed that readers would need an inode of their own.
 But their holes can be counted like a writer's, and the stores then show the abuse. Readers are refused only once the files that they share have passed the limit by 2 MiB, twice what a writer's own faults allow.
-Near a limit, a reader of a file that is mapped for writing now gets its holes page by page too.
+A tester (a model) found that readers of other files in the tree were refused too, so each file now has its own count.
+Near a limit, a reader of a file that is open for writing gets its holes page by page too. In a full quota, `sendfile` of 256 MiB of holes took him 3.3 to 4.8 s, and 0.1 s before.
 
 **Tests.** `holes_that_are_loaded_through_another_descriptor_are_limited_too`, `a_removed_mapping_makes_room_beside_a_job_that_keeps_storing`, `a_reader_gets_the_holes_of_a_file_whose_writer_has_overdrawn_the_tree`, `a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store`, and `a_mapping_that_loads_all_its_holes_first_is_stopped_too`

@@ -256,6 +256,7 @@ fn beside_an_overdrawn_mapping(rest: &str) {
 import mmap, os
 fd = os.open('0/show/grid', os.O_RDWR | os.O_CREAT)
 os.ftruncate(fd, 64 << 20)
+os.ftruncate(os.open('0/show/other', os.O_RDWR | os.O_CREAT), 4 << 20)
 grid, reader = mmap.mmap(fd, 0), os.open('0/show/grid', os.O_RDONLY)
 view = mmap.mmap(reader, 0, prot=mmap.PROT_READ)
 if not os.fork():
@@ -282,7 +283,8 @@ fn holes_that_are_loaded_through_another_descriptor_are_limited_too() {
         "if not os.fork():
     for at in range(48 << 20, 52 << 20, 4096): grid[at] = view[at] + 1
     os._exit(0)
-assert os.wait()[1], 'it has passed' + ' the limit'",
+assert os.wait()[1], 'it has passed' + ' the limit'
+assert not any(mmap.mmap(os.open('0/show/other', os.O_RDONLY), 0, prot=mmap.PROT_READ)[::4096])",
     );
 }
 

@@ -36,7 +36,7 @@ impl Fs {
 
     /// For a caller to whom [`Fs::read_for_cache`] has said `NoAllowance` in `quota`, and who has written back its dirty pages
     /// since. It may then try again.
-    pub async fn settle_stores(&self, quota: QuotaId, is_for_writer: bool) -> Result<()> {
-        self.quotas.settle(quota, is_for_writer).await
+    pub async fn settle_stores(&self, quota: QuotaId, file: FileId, is_for_writer: bool) -> Result<()> {
+        self.quotas.settle(quota, file, is_for_writer).await
     }
 }

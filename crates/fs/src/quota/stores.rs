@@ -9,7 +9,7 @@
 //! Descriptors share their pages, so a hole that a reader has loaded can be stored to. Such holes are counted alike, and are
 //! refused only once their files have taken more than a writer alone could.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use allmend_format::FileId;
@@ -33,15 +33,15 @@ pub(super) struct Stores {
     lent_blocks: BTreeMap<FileId, u64>,
     /// Whether they have taken more than the allowance, and no room has been found since.
     have_overdrawn: bool,
-    /// The files that are mapped for writing, and of which a reader has been given holes.
-    shared: BTreeSet<FileId>,
-    /// How much of the overdraft has gone to those.
-    shared_overdraft_blocks: i64,
+    /// The files that are open for writing, and of which a reader has been given holes, each with its part of the overdraft.
+    shared: BTreeMap<FileId, i64>,
 }
 
 impl Stores {
-    fn refuses(&self, is_for_writer: bool) -> bool {
-        self.have_overdrawn && (is_for_writer || self.shared_overdraft_blocks > SHARED_OVERDRAFT_MAX)
+    fn refuses(&self, file: FileId, is_for_writer: bool) -> bool {
+        let is_abused =
+            || self.shared.get(&file) > Some(&0) && self.shared.values().sum::<i64>() > SHARED_OVERDRAFT_MAX;
+        self.have_overdrawn && (is_for_writer || is_abused())
     }
 }
 
@@ -66,7 +66,7 @@ impl Quotas {
                 } else {
                     0
                 });
-                account.stores.refuses(is_for_writer)
+                account.stores.refuses(file, is_for_writer)
                     || account.stores.unsettled_blocks + blocks as i64 > blocks_max
             });
             if is_due == Some(true) {
@@ -77,19 +77,22 @@ impl Quotas {
             self.with_account(quota, |account| {
                 account.stores.unsettled_blocks += blocks as i64;
                 *account.stores.lent_blocks.entry(file).or_default() += blocks;
-                account.stores.shared.extend((!is_for_writer).then_some(file));
+                if !is_for_writer {
+                    account.stores.shared.entry(file).or_default();
+                }
             });
         }
         Ok(())
     }
 
     /// Lets mappings have holes again, or fails with `OverQuota`. The caller has collected their stores, and holds no lock.
-    pub async fn settle(self: &Rc<Self>, quota: QuotaId, is_for_writer: bool) -> Result<()> {
+    pub async fn settle(self: &Rc<Self>, quota: QuotaId, file: FileId, is_for_writer: bool) -> Result<()> {
         let need = Amount::of_blocks(1);
-        if self.with_account(quota, |account| account.stores.refuses(is_for_writer)) == Some(true) {
+        if self.with_account(quota, |account| account.stores.refuses(file, is_for_writer)) == Some(true) {
             self.raise_allowance(quota, need).await?;
             self.with_account(quota, |it| {
-                (it.stores.have_overdrawn, it.stores.shared_overdraft_blocks) = (false, 0)
+                it.stores.have_overdrawn = false;
+                it.stores.shared.values_mut().for_each(|blocks| *blocks = 0);
             });
         } else {
             // An allowance makes the next settlement come later. A reader need not wait for it.
@@ -103,7 +106,7 @@ impl Quotas {
     /// The files whose pages must be dropped, since stores to their holes could pass `quota`. Each is named once.
     pub fn holes_to_take_back(&self, quota: QuotaId, is_open: impl Fn(FileId) -> bool) -> Vec<FileId> {
         let files = self.with_account(quota, |account| {
-            account.stores.shared.retain(|file| is_open(*file));
+            account.stores.shared.retain(|file, _| is_open(*file));
             let lent = &mut account.stores.lent_blocks;
             lent.retain(|file, blocks| *blocks > 0 && is_open(*file));
             let is_too_much =
@@ -126,8 +129,7 @@ impl Quotas {
                 self.with_account(quota, |it| {
                     if it.spare().blocks < amount.blocks {
                         it.stores.have_overdrawn = true;
-                        it.stores.shared_overdraft_blocks +=
-                            if it.stores.shared.contains(&file) { amount.blocks } else { 0 };
+                        it.stores.shared.entry(file).and_modify(|blocks| *blocks += amount.blocks);
                     }
                 });
             }

@@ -190,14 +190,14 @@ impl Adapter {
     ) -> Result<(), Errno> {
         let this = self.this.upgrade().expect("it is in use");
         // The flusher sends other files' pages too, and they are counted as they come. To wait for them would keep files open.
-        let file = file.clone();
+        let (id, file) = (file.id, file.clone());
         pause_for(COUNTING_MAX, spawn(async move { this.collect_stores_of(&file, thread).await })).await;
         for file in self.fs.holes_to_take_back(quota).into_iter().filter_map(|file| self.cache.file(file)) {
             // Fills are held off meanwhile, since each that arrives makes the drop begin again.
             let this = self.this.upgrade().expect("it is in use");
             spawn(async move { drop(this.changing(&file, Some(WHOLE_FILE)).await) });
         }
-        self.fs.settle_stores(quota, is_for_writer).await.map_err(errno)
+        self.fs.settle_stores(quota, id, is_for_writer).await.map_err(errno)
     }
 
     /// [`Adapter::collect_stores`] for one inode, whose dirty pages the kernel may have been made to send.
