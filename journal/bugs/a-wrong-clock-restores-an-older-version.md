@@ -5,6 +5,7 @@
 **Cause.** Versions are ordered by their removers' times of day.
 
 **Fix.** A removal is dated by the middle of three clocks: its node's and those of two other members (`fs/src/trash/dating.rs`). Two nodes take the earlier, unless that lies before the volume was made. Clocks within 50 ms count as agreeing.
+A tester (a model) showed that a slow clock then won while the third node was restarting. So a witness that has gone still counts (`a_slow_clock_stays_outvoted_while_the_third_node_is_away`).
 
 | Not built | Why |
 |---|---|

@@ -58,6 +58,11 @@ impl Clocks {
         ahead.map_or(present, |ahead| ahead.max(present))
     }
 
+    /// The nodes that have been asked, whether or not they are still there.
+    pub fn asked(&self) -> Vec<NodeId> {
+        self.others.borrow().values().map(|it| it.node).collect()
+    }
+
     /// What `node` said when it was last asked.
     pub fn last_answer(&self, node: NodeId) -> Option<Answer> {
         self.others.borrow().get(&node.slot).copied().filter(|it| it.node == node)

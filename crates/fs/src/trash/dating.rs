@@ -2,6 +2,7 @@
 //!
 //! A node has two other members for *witnesses*, and takes the middle of the three times. Of two it takes the earlier, which
 //! shows nobody a private file, unless that lies before the volume was made. While the clocks agree, nobody is asked again.
+//! One that has gone still counts, or its restart would hand the vote to a wrong clock.
 
 use std::time::{Duration, SystemTime};
 
@@ -21,7 +22,7 @@ impl Fs {
     /// Must come before [`Fs::time_of_removal`]. It takes no lock.
     pub(super) async fn consult_witnesses(&self) {
         let (clocks, witnesses, own) = (&self.trash.clocks, self.witnesses(), env::wall_clock());
-        if !witnesses.iter().any(|node| self.time_by(*node, own) == Some(own)) {
+        if !self.is_seconded(own) {
             join_all(witnesses.iter().map(|node| self.time_of(*node))).await;
         }
         if matches!(self.votes()[..], [one, other] if one != other) && clocks.volume_made.get().is_none() {
@@ -38,12 +39,21 @@ impl Fs {
 
     /// The times of this node and of the witnesses that have answered, in order.
     fn votes(&self) -> Vec<SystemTime> {
-        let own = env::wall_clock();
-        let mut times =
-            Vec::from_iter(self.witnesses().into_iter().filter_map(|node| self.time_by(node, own)));
-        times.push(own);
+        let (own, witnesses) = (env::wall_clock(), self.witnesses());
+        let mut times = vec![own];
+        if !self.is_seconded(own) {
+            times.extend(witnesses.iter().filter_map(|node| self.time_by(*node, own)));
+        }
+        if times.len() == 2 {
+            let mut former = self.trash.clocks.asked().into_iter().filter(|node| !witnesses.contains(node));
+            times.extend(former.find_map(|node| self.time_by(node, own)));
+        }
         times.sort_unstable();
         times
+    }
+
+    fn is_seconded(&self, own: SystemTime) -> bool {
+        self.trash.clocks.asked().into_iter().any(|node| self.time_by(node, own) == Some(own))
     }
 
     fn witnesses(&self) -> Vec<NodeId> {

@@ -239,3 +239,25 @@ fn so_it_does_if_each_remover_was_alone() {
         });
     });
 }
+
+#[test]
+fn a_slow_clock_stays_outvoted_while_the_third_node_is_away() {
+    on_volume(256 * MIB, async |rig| {
+        let (remover, slow, third) = (rig.mount().await, rig.mount().await, rig.mount().await);
+        slow.host.step_wall_clock(-8);
+        let top = remover.run(async |fs| show(fs, WEEK).await).await;
+        sleep(Duration::from_secs(10)).await;
+        let save = async move |fs: &Fs, version| {
+            put(fs, top, "scene", &[version]).await.unwrap();
+            fs.unlink(top, b"scene").await.unwrap();
+        };
+        remover.run(async move |fs| save(fs, 0).await).await;
+        rig.unmount(&third).await;
+        let undo = remover.run(async move |fs| {
+            save(fs, 1).await;
+            restore(fs, "show/scene").await;
+            contents(fs, find(fs, top, "scene").await.unwrap()).await
+        });
+        assert_eq!(undo.await, [1]);
+    });
+}
