@@ -29,3 +29,5 @@ Found by a tester (a model), on LIO, and caused by this fix. The storage failed 
 
 That sense now counts only once the disk has served another command since the last ordinary try, or after 60 s. A session without a key sends no heartbeats, so it does not wait. A bad sector costs up to 0.2 s more.
 Test: `storage_behind_lio_that_fails_everything_for_a_second_costs_no_call_and_no_spare`.
+
+Another array may answer so with MEDIUM ERROR. So a write that has failed waits until the table of bad sectors can be read, before it tries its sectors one by one. The test follows that one.

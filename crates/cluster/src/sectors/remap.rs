@@ -329,6 +329,8 @@ impl RemappedDisk {
 
     /// Writes `data` sector by sector, and moves those that fail to spares.
     async fn write_around(&self, offset: u64, data: Bytes, refusal: Error) -> Result<()> {
+        // This waits while the disk fails everything, which says nothing about these sectors.
+        self.read_table_or_copy().await?;
         let part =
             |first: usize, count: usize| data.slice(first * SECTOR_BYTES..(first + count) * SECTOR_BYTES);
         let write = |index| self.disk.write(offset + index as u64 * SECTOR, part(index, 1));

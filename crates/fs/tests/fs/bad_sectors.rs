@@ -125,7 +125,9 @@ fn storage_behind_lio_that_fails_everything_for_a_second_costs_no_call_and_no_sp
             }
         };
         let blips = async {
-            for _ in 0..4 {
+            for name in ["a", "b", "c", "d"] {
+                let cold = nodes[0].run(async move |fs| put(fs, fs.root(), name, &noise(1, 9000)).await);
+                let cold = cold.await.unwrap();
                 allmend_env::sleep(second).await;
                 let error_sense = Some(0x02_0800);
                 rig.disk.set_faults(Faults {
@@ -134,8 +136,10 @@ fn storage_behind_lio_that_fails_everything_for_a_second_costs_no_call_and_no_sp
                     write_error_rate: 1.0,
                     ..Faults::default()
                 });
+                let read = nodes[0].run(async move |fs| contents(fs, cold).await);
                 allmend_env::sleep(second).await;
                 rig.disk.set_faults(Faults::default());
+                assert!(read.await == noise(1, 9000));
             }
         };
         tokio::join!(blips, futures::future::join_all((0..4).map(work)));
@@ -145,5 +149,21 @@ fn storage_behind_lio_that_fails_everything_for_a_second_costs_no_call_and_no_sp
             allmend_format::remap::RemapTable::read(table.first_chunk().unwrap(), layout.volume),
             Some(Default::default())
         );
+    });
+}
+
+#[test]
+fn nor_does_it_cost_a_spare_if_the_array_blames_the_medium() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let handle = node.run(async |fs| create(fs, fs.root(), "frame").await.unwrap()).await;
+        let offset = crate::growth::superblock(rig).remap_table_offset();
+        let table = rig.disk.peek(offset, 512);
+        rig.disk.set_faults(Faults { read_error_rate: 1.0, write_error_rate: 1.0, ..Faults::default() });
+        let synced = node.run(async move |fs| fs.fsync(&handle).await);
+        allmend_env::sleep(std::time::Duration::from_secs(1)).await;
+        rig.disk.set_faults(Faults::default());
+        synced.await.unwrap();
+        assert!(rig.disk.peek(offset, 512) == table, "a spare was taken");
     });
 }
