@@ -123,7 +123,10 @@ impl Fs {
             .await
         };
         let written = match self.with_space(async |space| attempt(space, false).await).await {
-            Err(Error::NoSpace) => Box::pin(self.with_space(async |space| attempt(space, true).await)).await,
+            Err(refusal @ (Error::NoSpace | Error::Disk(allmend_device::Error::NoSpace))) => {
+                let last = Box::pin(self.with_space(async |space| attempt(space, true).await)).await;
+                last.map_err(|error| if matches!(error, Error::NoSpace) { refusal } else { error })
+            }
             written => written,
         };
         if is_page && matches!(written, Err(Error::NoSpace)) {

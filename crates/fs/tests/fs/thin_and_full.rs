@@ -588,3 +588,43 @@ fn a_disk_without_storage_counts_as_a_shortage_of_space() {
         rig.disk.set_backing_bytes(u64::MAX);
     });
 }
+
+/// Stores to space that was set aside before the disk filled.
+fn store_to_space_set_aside(has_snapshot: bool) {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        let prepare = node.run(async |fs| {
+            let handle = create(fs, fs.root(), "mapped").await.unwrap();
+            fs.allocate(&handle, Allocate::Reserve { keep_size: false }, 0, 4 * MIB).await.unwrap();
+            handle
+        });
+        let handle = prepare.await;
+        if has_snapshot {
+            rig.disk.share_with_snapshot(
+                crate::growth::superblock(rig).bitmap(allmend_format::GroupId(0), 0).offset()..256 * MIB,
+            );
+        }
+        rig.disk.set_backing_bytes(rig.disk.mapped_bytes() + 24 * MIB);
+        fill(rig, &node).await;
+        let store = node.run(async move |fs| {
+            for offset in (0..4 * MIB).step_by(1 << 16) {
+                fs.write(&handle, WriteAt::Within(offset), &noise(1, 1 << 16))
+                    .await
+                    .expect("the stores are lost");
+            }
+            fs.fsync(&handle).await.unwrap();
+        });
+        store.await;
+        rig.disk.set_backing_bytes(256 * MIB);
+    });
+}
+
+#[test]
+fn stores_to_space_set_aside_outlast_a_full_disk() {
+    store_to_space_set_aside(false);
+}
+
+#[test]
+fn so_they_do_after_a_snapshot() {
+    store_to_space_set_aside(true);
+}
