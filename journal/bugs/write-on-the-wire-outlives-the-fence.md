@@ -23,6 +23,8 @@ that stands, with no reservation against it. A reset of the unit ends only the c
 
 Nor can the fencer wait the write out before it replays. TCP gives a write up after 5 s, but not one that a hung controller has acknowledged, or that lies in the socket of a virtual machine whose timers are paused with it.
 
+To insist on each login was tried, and undone. In the failing test the fence then took 180 s, and still ended with no proof. Without a bound, no dead node would be recovered while one controller hangs. It also made a preemption wait for another path's drain.
+
 ## Test
 
 `disk/tests/failover.rs`: `writes_that_a_fenced_node_has_left_on_the_wire_do_not_land_when_the_reservation_is_cleared` and the two after it. The last is expected to fail.

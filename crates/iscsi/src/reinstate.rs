@@ -57,6 +57,10 @@ pub(crate) async fn end_sessions(session: &Rc<Session>, status: &[u8], victim: u
     let takeovers = join_all(of_victim.map(|nexus| {
         spawn(Takeover { session: session.clone(), listed: listed.clone(), nexus: nexus.clone() }.run())
     }));
+    if session.vendor.get() == Vendor::Allmend {
+        pause_for(PATIENCE, takeovers).await;
+        return true;
+    }
     takeovers.await.into_iter().all(|has_ended| has_ended) && names_all_of(status, victim)
 }
 
@@ -71,7 +75,9 @@ impl Takeover {
     /// True once the session has ended.
     async fn run(self) -> bool {
         let (resets, isid, began) = (&self.session.resets, self.nexus.isid, now());
-        let must_insist = !resets.outwaited.borrow().contains(&isid);
+        // Where nothing else can end its writes, they are waited out, once.
+        let must_insist =
+            self.session.vendor.get().waits_only_in_logins() && !resets.outwaited.borrow().contains(&isid);
         let mut has_warned = false;
         loop {
             let Err(error) = self.log_in().await else {
