@@ -8,9 +8,12 @@ A tester (a model) used `fallocate` and mapped the file. The thin disk then ran 
 
 `fallocate` takes the volume's blocks, and none of the array's storage.
 
-## Fix
+## What was tried
 
-None has been tried. To keep the write-back waiting for room would hold the file's lock for as long. To write the blocks in `fallocate` would do on an array that neither compresses nor writes out of place.
+On a thin disk `fallocate` wrote zeros to its blocks, and a full disk took writes into them straight away. That saved the stores, until the array made a snapshot: then they were lost as before.
+An array that compresses or writes out of place would lose them too. It also made each `fallocate` on a thin disk as slow as writing the file, and broke a test of growth. So it was undone.
+
+To keep the write-back waiting for room would hold the file's lock for as long.
 
 ## Test
 

@@ -174,9 +174,6 @@ impl Fs {
         {
             let claim = space.claim_run(blocks, goal)?;
             let mapping = Mapping { index, extent: claim.extent(), written: false };
-            if self.disk.raw().capabilities().await?.unmap {
-                self.write_zeros(locked, mapping.extent).await?;
-            }
             edit.take(claim);
             edit.map(mapping).await?;
             (index, goal) = (mapping.end(), Some(mapping.extent.end()));

@@ -143,7 +143,7 @@ impl Fs {
         Ok(false)
     }
 
-    pub(super) async fn write_zeros(&self, locked: &Exclusive, extent: Extent) -> Result<()> {
+    async fn write_zeros(&self, locked: &Exclusive, extent: Extent) -> Result<()> {
         let zeros = Bytes::from(vec![0; (ZEROS_BLOCKS.min(extent.blocks) * BLOCK) as usize]);
         for done in (0..extent.blocks).step_by(ZEROS_BLOCKS as usize) {
             interrupt::check()?;

@@ -123,10 +123,7 @@ impl Fs {
             .await
         };
         let written = match self.with_space(async |space| attempt(space, false).await).await {
-            Err(refusal @ (Error::NoSpace | Error::Disk(allmend_device::Error::NoSpace))) => {
-                let last = Box::pin(self.with_space(async |space| attempt(space, true).await)).await;
-                last.map_err(|error| if matches!(error, Error::NoSpace) { refusal } else { error })
-            }
+            Err(Error::NoSpace) => Box::pin(self.with_space(async |space| attempt(space, true).await)).await,
             written => written,
         };
         if is_page && matches!(written, Err(Error::NoSpace)) {
