@@ -32,6 +32,8 @@ A mix made from a block that has only a mix needs a flush first, since what was 
 
 **Tests:** `and_one_to_the_block_whose_overwrite_it_has_cut_short`, and the three after it.
 
+The scene `garbled-often` of `tests/promises` had read wrong bytes with each of the seeds 7410 to 7412. All three now pass, with 17,592 calls and 18 crashes of the disk.
+
 ## What is left
 
 Sums and mixes take only space that is left over, since a write must not fail for them. A full volume may so lack them. A write-back whose sums take several transactions may be cut short between them.

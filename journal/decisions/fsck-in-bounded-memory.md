@@ -31,6 +31,8 @@ Ten million empty files in 20,000 directories, on the stand-in disk in memory an
 The quarter more time is not explained in full: the sieve reads each directory twice and the bitmaps once more than it must. With one inode damaged, the check had not ended when the run's time did,
 about 100 s later; it takes at least two walks. Twenty million were not reached.
 
+That was no hang. On a busy machine, a debug build took 0.32 s for 25,000 sound files and 0.51 s with one inode damaged, and for 100,000 files 1.17 and 2.22 s. So ten million should take about twice their 54 s.
+
 ## Whether the two agree
 
 Every damage test, and the fuzzer's target `fsck`, now holds a check's findings against those of the repair that follows it. They differ rightly in one case, which the first version of that

@@ -60,3 +60,8 @@ To open and map 55,000 cold files of one page took 49 s where it had taken 18 s.
 ## Test
 
 `tests/coherence/silent_kernel.rs`, `crates/fs/tests/fs/lingering_pages.rs`, `crates/cluster/tests/simulated/terms.rs`, and `-DTERMS` in `tools/models/leases.pml`.
+
+## Without `stated-leases`
+
+No fix is possible there. A node of `4eb8f01` may join at any moment, and gives a dead node's locks away after half a second, whatever that has stated. Nothing drops gigabytes of mapped pages so soon.
+To enable the feature unasked would break the promise that a node can go back to that release until the operator does.

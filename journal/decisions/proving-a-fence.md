@@ -50,4 +50,4 @@ The stand-in disk is known to wait, so a fence there sends what it did before.
 
 It adds about 8 ms to `mkfs` on the stand-in disk: medians of five were 32 and 39 ms. `check-disk` takes 0.11 s there. A first version had every `mkfs` warn of the connections that its own trial had ended.
 
-It cannot find an array that binds a name to an address, or one that gives old keys back.
+It cannot find an array that binds a name to an address, or one that gives old keys back. No trial from one machine can find the first: to every login from one address it answers just as a fit array does.
