@@ -262,6 +262,32 @@ fn an_inode_that_the_disk_takes_back_after_showing_it_gives_no_old_bytes() {
 }
 
 #[test]
+fn nor_does_a_last_commit_that_the_disk_has_lost() {
+    allmend_env::known_bug("a-lost-write-of-an-inode-gave-old-bytes", "old bytes were read", || {
+        on_volume(VOLUME_BYTES, async |rig| {
+            let (writer, reader) = (rig.mount().await, rig.mount().await);
+            let file = writer.run(async |fs| put(fs, fs.root(), "shot", b"old").await.unwrap()).await;
+            let ring = crate::growth::superblock(rig).journal_area(writer.fs().cluster().me().slot);
+            let stray_ranges =
+                vec![StrayRange { offset: ring.start, bytes: ring.end - ring.start, to: None }];
+            rig.disk.set_faults(Faults { stray_ranges, ..Faults::default() });
+            let write = writer.run(async move |fs| {
+                let handle = fs.open(file).await.unwrap().0;
+                fs.write(&handle, WriteAt::Offset(0), b"new").await.unwrap();
+                fs.fsync(&handle).await.unwrap();
+            });
+            write.await;
+            rig.kill(&writer);
+            rig.disk.set_faults(Faults::default());
+            assert!(
+                reader.run(async move |fs| contents(fs, file).await).await == b"new",
+                "old bytes were read"
+            );
+        });
+    });
+}
+
+#[test]
 fn only_an_overwrite_of_all_of_a_damaged_block_gives_it_a_new_sum() {
     on_volume(VOLUME_BYTES, async |rig| {
         let (node, data) = (rig.mount().await, noise(1, 3 * BLOCK - 100));
