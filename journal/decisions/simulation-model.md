@@ -44,3 +44,7 @@ test of a few steps instead (`crates/fs/tests/fs/hindsight.rs`).
 **A search that ran out.** About one seed in 3,000 had 300 writes in one burst, all lost, while an unanswered `O_TRUNC` was open. Depth
 first, the search tries the latest cut first, with the truncation in every place, and gave up after a million dead ends and 40 s. It
 now first supposes that a burst shares one fate, and that seed passes in half a second. If that guess fails the search is as before.
+
+**Who may stop.** At first a storm excused any node that stopped, and any mount that failed for want of a slot or in a replay. So a false fence could show only in the milder third of the seeds.
+Now `excuses.rs` adds up what each mount has been through, and a node that stops must have been touched itself.
+In the first 7,000 seeds that found seven failed mounts and no stopped member. Those that were read had lost their only registration with a controller before they had a slot, and only a slot can show that this was no fence. That is now excused.

@@ -84,6 +84,9 @@ impl Farm {
         self.disk.set_faults(self.scenario.disk.clone());
         sim::set_network(self.scenario.network.clone());
         self.aim_at_failpoints();
+        if self.scenario.weather == Weather::Storm {
+            spawn(self.clone().count_troubles());
+        }
         let blows_in_four = pick(&[1, 3, 4, 4]);
         let (mut growths, rushes) = (0, self.scenario.rushes);
         for rush in 0..rushes {
@@ -235,6 +238,7 @@ impl Farm {
         // That may be a node's last registration. The first controller keeps the sentinel's.
         if state == Dead && number > 0 && self.scenario.weather == Weather::Storm && one_in(2) {
             self.disk.lose_registrations(number);
+            self.note_lost_registrations();
         }
         let (farm, state) = (self.clone(), pick(&[Optimized, Optimized, NonOptimized]));
         self.failovers.update(|count| count + 1);
@@ -265,7 +269,7 @@ impl Farm {
     fn aim_at_failpoints(self: &Rc<Self>) {
         let Some(rarity) = self.scenario.failpoint_one_in else { return };
         let (farm, passes) = (self.clone(), RefCell::new(FxHashMap::<&str, u64>::default()));
-        sim::on_failpoint(move |_, step| {
+        sim::on_failpoint(move |host, step| {
             let passes = *passes.borrow_mut().entry(step).and_modify(|passes| *passes += 1).or_insert(1);
             let rarity = if step.starts_with(farm.scenario.focus) { rarity / 10 } else { rarity };
             if !one_in(rarity * passes) {
@@ -280,6 +284,9 @@ impl Farm {
             let (kind, fault) =
                 dice::weighted(&faults[..if farm.scenario.weather == Weather::Storm { 4 } else { 2 }]);
             farm.count_fault(kind);
+            if let Fault::Delay(length) = fault {
+                farm.note_hold(host, step, length);
+            }
             Some(fault)
         });
     }

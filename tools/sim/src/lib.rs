@@ -3,7 +3,7 @@
 //! One seed draws a `scenario`. In it, `client`s on every node call the file system while `faults`
 //! strike, and a `kernel` repeats what it may cache. Every answer goes into the `history`, which
 //! must be one that the `model` allows. `watch` checks locks and fences meanwhile, `space` judges
-//! each `ENOSPC`, and `run` sees to it that all calls end and that `fsck` is clean.
+//! each `ENOSPC`, `excuses` each lost mount, and `run` sees to it that all calls end and that `fsck` is clean.
 //!
 //! With [`Options::syscalls`], programs take the clients' place, and make `syscalls` through a model of Linux and the
 //! real FUSE adapter.
@@ -11,6 +11,7 @@
 mod campaign;
 mod client;
 mod dice;
+mod excuses;
 mod farm;
 mod faults;
 mod history;

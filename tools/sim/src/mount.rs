@@ -14,6 +14,7 @@ use tokio::sync::{Notify, watch};
 
 use crate::client::Client;
 use crate::dice;
+use crate::excuses::Troubles;
 use crate::farm::Farm;
 use crate::history::{Death, Moment};
 use crate::kernel::Kernel;
@@ -35,6 +36,7 @@ pub struct Mount {
     pub clients: Cell<usize>,
     /// Where programs make system calls, from when it is mounted until the process ends.
     pub machine: RefCell<Option<Rc<Machine>>>,
+    pub troubles: Troubles,
     fs: RefCell<Option<Rc<Fs>>>,
     is_leaving: Cell<bool>,
     told_to_leave: Notify,
@@ -65,6 +67,7 @@ impl Mount {
             calls_under_way: RefCell::default(),
             clients: Cell::new(0),
             machine: RefCell::default(),
+            troubles: Troubles::default(),
             fs: RefCell::default(),
             is_leaving: Cell::new(false),
             told_to_leave: Notify::new(),
@@ -77,6 +80,7 @@ impl Mount {
     pub fn start(farm: &Rc<Farm>, host: Host) -> Rc<Self> {
         let mount = Self::new(farm.mounts.borrow().len(), host);
         farm.mounts.borrow_mut().push(mount.clone());
+        farm.note_crowding();
         let (farm, process, exiting) = (farm.clone(), mount.clone(), mount.clone());
         host.spawn(async move {
             process.live(&farm).await;
@@ -96,7 +100,7 @@ impl Mount {
         let fs = match self.mount(farm).await {
             Ok(fs) => fs,
             Err(error) => {
-                assert!(is_excusable(&error, farm.scenario.weather), "a mount failed: {error:?}");
+                assert!(self.may_fail_with(&error, farm), "mount {} failed: {error:?}", self.number);
                 return tracing::info!("mount {} failed: {error}", self.number);
             }
         };
@@ -147,8 +151,8 @@ impl Mount {
             Ok(()) = leave => return self.has_left.set(true),
             why = failed => {
                 tracing::info!("mount {} has stopped: {why}", self.number);
-                let is_excusable = farm.scenario.weather == Weather::Storm;
-                assert!(is_excusable, "a node that nothing was done to has stopped: {why}");
+                let (node, troubles) = (fs.cluster().me(), &self.troubles);
+                assert!(farm.may_lose_its_mount(self), "healthy node {node} has stopped: {why}\n{troubles:?}");
             }
         }
         // The process takes a moment to exit, in which its callers go on.
@@ -247,19 +251,21 @@ impl Mount {
         let (me, leaving, calls) = (fs.cluster().me(), self.is_leaving(), self.calls_under_way.borrow());
         Some(format!("{title} is node {me}, leaving: {leaving}, in calls {calls:?}, waiting for {waits:?}"))
     }
-}
 
-/// A mount fails if it cannot reach the disk at first, or is fenced on its way in.
-fn is_excusable(error: &VolumeError, weather: Weather) -> bool {
-    use allmend_cluster::Error as Cluster;
-    use allmend_iscsi::Error as Disk;
-    match error {
-        VolumeError::Disk(error) => !matches!(error, Disk::Medium { .. }),
-        _ if weather != Weather::Storm => false,
-        VolumeError::Cluster(Cluster::Disk(Disk::Fenced) | Cluster::Stopped(_)) => true,
-        VolumeError::Cluster(Cluster::NoFreeSlot(_) | Cluster::Replay { .. }) => true,
-        VolumeError::Fs(allmend_fs::Error::Stopped | allmend_fs::Error::Disk(Disk::Fenced)) => true,
-        VolumeError::Journal(error) => error.is_fenced(),
-        _ => false,
+    /// A mount fails if it cannot reach the disk at first, finds every slot in use, or is fenced on its way in.
+    fn may_fail_with(&self, error: &VolumeError, farm: &Farm) -> bool {
+        use allmend_cluster::Error as Cluster;
+        use allmend_iscsi::Error as Disk;
+        let is_fenced = match error {
+            VolumeError::Disk(error) => return !matches!(error, Disk::Medium { .. }),
+            VolumeError::Cluster(Cluster::NoFreeSlot(_)) => return self.troubles.was_crowded.get(),
+            VolumeError::Cluster(
+                Cluster::Disk(Disk::Fenced) | Cluster::Stopped(_) | Cluster::Replay { .. },
+            )
+            | VolumeError::Fs(allmend_fs::Error::Stopped | allmend_fs::Error::Disk(Disk::Fenced)) => true,
+            VolumeError::Journal(error) => error.is_fenced(),
+            _ => false,
+        };
+        is_fenced && farm.may_lose_its_mount(self)
     }
 }
