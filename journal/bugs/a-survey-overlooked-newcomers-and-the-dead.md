@@ -8,6 +8,7 @@
 | With `--partition-after 30s`, half of the nodes were cut off and then died. Nobody fenced them for 90 s. | A tester (a model) | The rest stood back until the verdict was overdue, whatever became of the other side. | They read its heartbeats, and go on when none has changed for 1.25 s (`survey/rivals.rs`). |
 | A node had two cut links among 64 idle ones, and the healthy end of one was evicted. | A review | Only a node that missed an answer called everybody, so the other end's links were hardly tried. | Among up to 65, all call all if the survey lasts for over a second. |
 | A node that lost 45% of its packets still got a healthy one evicted, in 3 of 8 verdicts. | A tester's script, run again | A judge that came in late had not seen which links were late, and each survey forgot the last. | The first four members read throughout, and remember late links for two minutes. |
+| All nodes were killed during a survey, and the first to mount again evicted itself. | The simulator, once storms no longer excused it | It was the judge, and took the reports of the dead for a majority, since it had not yet watched them for 250 ms. | An early verdict goes only by reports whose writers were seen to beat, and its majority must be trusted. |
 | A node that had just woken could get a whole link judged as cut. | The model | Its report was final, and older than its pause. | A missing answer counts only if both ends have been beating. |
 
 ## Seed 9022563 of `da52e03c`

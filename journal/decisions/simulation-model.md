@@ -48,3 +48,4 @@ now first supposes that a burst shares one fate, and that seed passes in half a 
 **Who may stop.** At first a storm excused any node that stopped, and any mount that failed for want of a slot or in a replay. So a false fence could show only in the milder third of the seeds.
 Now `excuses.rs` adds up what each mount has been through, and a node that stops must have been touched itself.
 In the first 7,000 seeds that found seven failed mounts and no stopped member. Those that were read had lost their only registration with a controller before they had a slot, and only a slot can show that this was no fence. That is now excused.
+The next 17,000 had one failure, [a real one](../bugs/a-survey-overlooked-newcomers-and-the-dead.md).

@@ -18,7 +18,7 @@ use crate::{Result, Visit};
 
 /// How often a heartbeat must change to show life. Once is not enough: a dead node's last write may land
 /// late.
-const BEATS_OF_THE_LIVING: u32 = 3;
+pub(super) const BEATS_OF_THE_LIVING: u32 = 3;
 
 /// Watches `writer` until it is plain whether it lives. Returns its silence if it is dead.
 ///

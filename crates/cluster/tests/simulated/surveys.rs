@@ -203,3 +203,34 @@ fn no_deaths_and_returns_of_the_others_cost_a_surveying_node_its_place() {
         assert!(farm.latest(0).is_member(), "{:?}", farm.node(0).why_stopped());
     });
 }
+
+#[test]
+fn the_reports_of_the_dead_do_not_evict_the_first_mount_after_them() {
+    simulate(48, async || {
+        let farm = start_with(5, Timing::default()).await;
+        sim::cut(farm.host(1), farm.host(2));
+        sleep(ms(400 + random() % 500)).await;
+        let fault = pick(&[Host::kill, Host::power_off]);
+        (0..5).for_each(|index| fault(farm.host(index)));
+        farm.mount(5);
+        sleep(ms(10_000)).await;
+        assert_eq!(farm.members(), [5]);
+    });
+}
+
+#[test]
+fn a_short_pause_behind_a_firewall_that_rejects_costs_no_mount() {
+    simulate(16, async || {
+        let farm = Farm::start(8, 4).await;
+        sleep(ms(1000)).await;
+        (0..4).for_each(|index| sim::reject_connections(farm.host(index)));
+        (0..3).for_each(|index| sim::break_connections(farm.host(index), farm.host(3)));
+        sleep(ms(700)).await;
+        farm.host(3).pause();
+        sleep(ms(1100)).await;
+        farm.host(3).resume();
+        sim::mend_all();
+        sleep(ms(10_000)).await;
+        assert_eq!(farm.members().len(), 4);
+    });
+}

@@ -35,7 +35,7 @@ pub use host::{Fault, Host, on_failpoint};
 pub(crate) use host::{at_exit, failpoint};
 pub use network::{
     Network, break_connections, close_ports, cut, drop_large_packets, is_sound, mend, mend_all,
-    set_link_delay, set_network,
+    reject_connections, set_link_delay, set_network,
 };
 pub use processor::Processor;
 use world::{World, with};

@@ -141,6 +141,8 @@ pub(super) struct Wires {
     cuts: FxHashSet<(Host, Host)>,
     /// The hosts that take no new connection.
     pub(super) closed: FxHashSet<Host>,
+    /// Those that refuse them, as if nothing listened.
+    pub(super) rejecting: FxHashSet<Host>,
     delays_ns: FxHashMap<(Host, Host), u64>,
     /// The largest write that gets through, on the links that have such a limit.
     write_bytes_max: FxHashMap<(Host, Host), usize>,
@@ -311,6 +313,11 @@ pub fn close_ports(host: Host) {
     with(|world| world.wires.closed.insert(host));
 }
 
+/// Has `host` refuse new connections until [`mend_all`], as a firewall does that rejects them.
+pub fn reject_connections(host: Host) {
+    with(|world| world.wires.rejecting.insert(host));
+}
+
 /// Whether all packets pass between two hosts, both ways and with no added delay.
 pub fn is_sound(a: Host, b: Host) -> bool {
     with(|World { wires, .. }| {
@@ -335,6 +342,7 @@ pub fn mend(from: Host, to: Host) {
 pub fn mend_all() {
     with(|world| {
         world.wires.cuts.clear();
+        world.wires.rejecting.clear();
         world.wires.write_bytes_max.clear();
         world.retransmit();
     });

@@ -54,7 +54,7 @@ impl World {
         {
             return None;
         }
-        if !self.wires.ports.contains_key(&to) {
+        if !self.wires.ports.contains_key(&to) || self.wires.rejecting.contains(&server) {
             return Some(Err(ErrorKind::ConnectionRefused.into()));
         }
         let local = self.unused_addr(self.host().ip);

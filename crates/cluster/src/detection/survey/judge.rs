@@ -191,17 +191,20 @@ impl<'a> Judge<'a> {
         if unrest.stretch() > 1.0 || !candidates.iter().any(may_go) {
             return None;
         }
-        let heard = all_heard(reports);
+        // A judge who has only just begun to look cannot yet tell a report from one that a dead node has left behind.
+        let mut reports = reports.clone();
+        reports.retain(|node, _| self.beats[node] > 0);
+        let heard = all_heard(&reports);
         let is_present =
             |node: &NodeId| roster.trusts(*node) || reports.contains_key(node) || heard.contains(&node.slot);
         let present = Vec::from_iter(candidates.iter().copied().filter(is_present));
         // One that could make an early report, and does not, may have seen the network fail elsewhere too.
-        let mut reports = reports.clone();
         reports.retain(|node, it| {
             it.maturity >= Maturity::Early || self.silences[node].stated_patience().is_none()
         });
         let losers = Links::new(&present, &reports, Maturity::Early).cut_off_cleanly()?;
-        let is_majority = (present.len() - losers.len()) * 2 > candidates.len();
+        let winners = present.iter().filter(|node| !losers.contains(node) && roster.trusts(**node));
+        let is_majority = winners.count() * 2 > candidates.len();
         (is_majority && losers.iter().all(may_go)).then_some(losers)
     }
 

@@ -13,7 +13,8 @@
 //! - **Nobody is fenced for silence by a guardian that may be on the smaller side.** But no node stands back for a side that has
 //!   stopped beating (`rivals`).
 //! - **A tie goes against the node that has had trouble with more of its links.**
-//! - **An early verdict needs a majority of all members, whose own links have been sound throughout.**
+//! - **An early verdict needs a majority of all members, who are trusted, and whose own links have been sound throughout.** It goes
+//!   by no report whose writer the judge has not seen beating.
 
 mod judge;
 mod report;
