@@ -57,7 +57,7 @@ pub fn messages(mut bytes: &[u8]) {
                 state.post.tick();
                 state.cache.tick(&mut state.post, Instant::ZERO);
                 let (to_sweep, to_audit) = state.keeper.take_chores();
-                to_sweep.into_iter().for_each(|partition| state.keeper.sweep(&state.post, partition));
+                to_sweep.into_iter().for_each(|partition| state.keeper.sweep(&mut state.post, partition));
                 to_audit.into_iter().for_each(|partition| state.keeper.audit(&mut state.post, partition));
             }
             _ => state.receive(from, body),

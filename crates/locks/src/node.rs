@@ -320,7 +320,7 @@ impl Node {
             self.chores.wait(CHORE_DELAY).await;
             let (to_sweep, to_audit) = self.with(|state| state.keeper.take_chores());
             for partition in to_sweep {
-                self.with(|state| state.keeper.sweep(&state.post, partition));
+                self.with(|state| state.keeper.sweep(&mut state.post, partition));
                 yield_now().await;
             }
             for partition in to_audit {

@@ -359,11 +359,18 @@ impl Keeper {
         (std::mem::take(&mut self.to_sweep), std::mem::take(&mut self.to_audit))
     }
 
-    pub(crate) fn sweep(&mut self, post: &Post, partition: Partition) {
-        self.shares[partition.index()]
-            .replicas
-            .iter_mut()
-            .for_each(|replica| replica.table.sweep(&post.placement));
+    /// Forgets the nodes that are gone. That may leave a creator alone who was listed unasked, and so would never send a release.
+    pub(crate) fn sweep(&mut self, post: &mut Post, partition: Partition) {
+        let share = &mut self.shares[partition.index()];
+        let first = share.deciding().map(|(_, replica)| replica.epoch);
+        for replica in &mut share.replicas {
+            for (key, creator) in replica.table.sweep(&post.placement) {
+                if first == Some(replica.epoch) {
+                    let audit = ToHolder::Audit(Ticket::BIRTH, Level::Shared);
+                    post.send(creator, Pace::Lazy, Message::ToHolder(key, replica.epoch, audit));
+                }
+            }
+        }
     }
 
     /// Shows each holder what the table lists for it, so that lost releases are made up for.

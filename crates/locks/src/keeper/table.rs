@@ -80,11 +80,21 @@ impl Table {
     }
 
     /// Forgets the nodes that are gone. Each keeper does this by itself, since they never return.
-    pub(crate) fn sweep(&mut self, placement: &Placement) {
-        self.0.retain(|_, holdings| {
+    ///
+    /// Gives the keys that this has left with only their creators, as readers.
+    pub(crate) fn sweep(&mut self, placement: &Placement) -> Vec<(Key, NodeId)> {
+        let mut left = Vec::new();
+        self.0.retain(|key, holdings| {
+            let before = holdings.len();
             holdings.retain(|holding| placement.is_remembered(holding.node));
+            if let [Holding { node, ticket: Ticket::BIRTH, level: Level::Shared, .. }] = holdings[..]
+                && before > 1
+            {
+                left.push((*key, node));
+            }
             !holdings.is_empty()
         });
         self.0.shrink_to(2 * self.0.len());
+        left
     }
 }

@@ -6,7 +6,7 @@ use allmend_env::{sleep, timeout};
 use allmend_locks::Key;
 use allmend_locks::Mode::{Exclusive, Shared};
 
-use crate::farm::{Node, key, messages, ms, story, until};
+use crate::farm::{Farm, Node, key, messages, ms, story, until};
 
 fn born(node: &Node, serial: u32) -> Key {
     Key { space: 1, id: 0, serial, born: Some(node.id) }
@@ -130,5 +130,25 @@ fn a_writer_gets_its_turn_though_some_reader_is_always_dead() {
             () = replace_for_ever => {}
             writer = write => assert!(writer.is_ok(), "it has starved"),
         }
+    });
+}
+
+#[test]
+fn a_dead_reader_leaves_no_row_of_a_creator_that_had_let_go() {
+    story(8, async |farm, nodes| {
+        farm.downgrades.set(true);
+        farm.cached_max.set(16);
+        let creator = farm.mount(Farm::host(8)).await.unwrap();
+        for serial in 0..1100 {
+            create(&creator, born(&creator, serial)).await;
+        }
+        sleep(ms(4000)).await;
+        for serial in 0..1000 {
+            nodes[0].touch(born(&creator, serial), Shared).await;
+        }
+        assert!(allmend_env::sim::reached_counts()["a creator that had let go was listed unasked"] > 500);
+        nodes[0].host.kill();
+        sleep(ms(5000)).await;
+        assert_eq!(nodes[1..].iter().map(|node| node.locks.stats().kept).sum::<usize>(), 0);
     });
 }
