@@ -49,3 +49,4 @@ now first supposes that a burst shares one fate, and that seed passes in half a 
 Now `excuses.rs` adds up what each mount has been through, and a node that stops must have been touched itself.
 In the first 7,000 seeds that found seven failed mounts and no stopped member. Those that were read had lost their only registration with a controller before they had a slot, and only a slot can show that this was no fence. That is now excused.
 The next 17,000 had one failure, [a real one](../bugs/a-survey-overlooked-newcomers-and-the-dead.md).
+One of 1,100 with `--syscalls` had a newcomer that rejoins evicted after a cut of 24 ms, which had swallowed its first calls. That is excused, and [listed](../bugs/a-survey-overlooked-newcomers-and-the-dead.md#what-is-left).

@@ -39,7 +39,11 @@ impl Farm {
     pub fn may_lose_its_mount(&self, mount: &Mount) -> bool {
         let Troubles { silent_for, cut_for, was_matched, lost_its_key, .. } = &mount.troubles;
         let total = silent_for.get() + cut_for.get() * u32::from(was_matched.get());
-        lost_its_key.get() || total >= if self.scenario.rejoins { HARMLESS_TO_THE_HASTY } else { HARMLESS }
+        // However short a cut, a connection that it meets in the making is tried again only after a second.
+        let has_missed_a_call = self.scenario.rejoins && was_matched.get();
+        lost_its_key.get()
+            || has_missed_a_call
+            || total >= if self.scenario.rejoins { HARMLESS_TO_THE_HASTY } else { HARMLESS }
     }
 
     /// Notes that one task of `host` is held up at `step`.
@@ -58,20 +62,25 @@ impl Farm {
     /// Runs until the faults end.
     pub async fn count_troubles(self: Rc<Self>) {
         while !self.is_calm.get() {
-            let all = self.processes();
-            let is_silent = |it: &Mount| it.host.is_paused() || !sim::is_sound(it.host, self.disk.host());
-            let side = |of: Host| all.iter().filter(move |other| sim::is_sound(of, other.host));
-            for mount in &all {
-                let Troubles { silent_for, cut_for, was_matched, .. } = &mount.troubles;
-                silent_for.update(|time| time + LOOK_PERIOD * u32::from(is_silent(mount)));
-                let rivals = all.iter().filter(|other| !sim::is_sound(mount.host, other.host));
-                if let Some(theirs) = rivals.map(|rival| side(rival.host).count()).max() {
-                    let own = side(mount.host).filter(|it| it.is_member() && !is_silent(it)).count();
-                    cut_for.update(|time| time + LOOK_PERIOD);
-                    was_matched.update(|was| was || own <= theirs);
-                }
-            }
+            self.look_for_troubles();
             sleep(LOOK_PERIOD).await;
+        }
+    }
+
+    /// Also to be called after each blow, which may be over before the next look.
+    pub fn look_for_troubles(&self) {
+        let all = self.processes();
+        let is_silent = |it: &Mount| it.host.is_paused() || !sim::is_sound(it.host, self.disk.host());
+        let side = |of: Host| all.iter().filter(move |other| sim::is_sound(of, other.host));
+        for mount in &all {
+            let Troubles { silent_for, cut_for, was_matched, .. } = &mount.troubles;
+            silent_for.update(|time| time + LOOK_PERIOD * u32::from(is_silent(mount)));
+            let rivals = all.iter().filter(|other| !sim::is_sound(mount.host, other.host));
+            if let Some(theirs) = rivals.map(|rival| side(rival.host).count()).max() {
+                let own = side(mount.host).filter(|it| it.is_member() && !is_silent(it)).count();
+                cut_for.update(|time| time + LOOK_PERIOD);
+                was_matched.update(|was| was || own <= theirs);
+            }
         }
     }
 

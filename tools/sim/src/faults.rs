@@ -219,6 +219,7 @@ impl Farm {
                 }
             }
         }
+        self.look_for_troubles();
     }
 
     /// Makes the disk slow in some way, for `spell` at most.
