@@ -175,6 +175,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
 - [A failed job passed for one that had ended with 0](bugs/a-failed-job-passed-for-one-that-had-succeeded.md)
 - [A change that was under way at a takeover failed its job](bugs/a-change-under-way-failed-its-job.md)
+- [A takeover with many open files stopped every call for tens of seconds](bugs/a-takeover-of-many-files-was-slow.md)
 - [After a kill in a directory's rename, `..` led to its old parent](bugs/a-half-made-rename-left-the-old-parent.md)
 - [Before Linux 6.9, a kill could leave a gap in a job's output](bugs/a-just-read-write-left-a-gap.md)
 - [The first write of many segments after a takeover was torn](bugs/a-write-was-torn-after-a-takeover.md)

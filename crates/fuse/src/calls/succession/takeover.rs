@@ -37,6 +37,9 @@ pub(super) const AT_ONCE: usize = 64;
 /// How long programs wait for their working directories to be moved. A waiting call may have locked a directory on the way.
 const FOLLOWING_MAX: Duration = Duration::from_millis(500);
 
+/// How long they wait for the sizes of the files that are open only for reading.
+const LOWERING_MAX: Duration = Duration::from_secs(2);
+
 const STALE: &str = "may have loaded old bytes from a mapping";
 
 const REOPENING_PAUSE: Duration = Duration::from_millis(200);
@@ -110,7 +113,9 @@ impl Adapter {
         let inodes = stream::iter(inodes.iter().filter(|inode| !inode.is_forgotten()));
         let need_work =
             inodes.filter(|inode| std::future::ready(inode.opens.get() > 0 || !inode.filled.is_empty()));
-        need_work.for_each_concurrent(AT_ONCE, |inode| self.renew(inode)).await;
+        let renewed = need_work.map(async |inode| self.renew(inode).await.then(|| inode.clone()));
+        let open = renewed.buffer_unordered(AT_ONCE).filter_map(std::future::ready).collect().await;
+        pause_for(LOWERING_MAX, spawn(self.this.upgrade().expect("it is in use").lower_sizes(open))).await;
         failpoint("fuse.takeover.renewed").await;
         pause_for(FOLLOWING_MAX, self.follow_working_directories(succession)).await;
         let half_made = succession.half_made.borrow().len();
@@ -244,13 +249,32 @@ impl Adapter {
         Ok(last)
     }
 
-    /// Drops the pages of `inode`, and does for an open file what an `open` does.
-    async fn renew(&self, inode: &Rc<Inode>) {
+    /// Drops the pages of `inode`, and returns whether it is an open file. That is then no smaller than it should be.
+    async fn renew(&self, inode: &Rc<Inode>) -> bool {
         self.cache.drop_pages(&inode.file, WHOLE_FILE, |other| other.id == inode.id).await;
         inode.record.inspect(|record| record.set_pages(None));
-        if inode.opens.get() > 0 && !inode.file.id.is_directory() {
+        let is_open = inode.opens.get() > 0 && !inode.file.id.is_directory();
+        if is_open {
             self.renew_attributes(inode).await;
         }
+        is_open
+    }
+
+    /// Gives back the ends that the watchdog has hidden. That takes three calls of the node's own for each, and no request
+    /// depends on it.
+    async fn lower_sizes(self: Rc<Self>, inodes: Vec<Rc<Inode>>) {
+        let succession = self.succession();
+        let lower = async |inode: Rc<Inode>| {
+            succession.until(|| succession.phase.get() != Phase::HandingOver).await;
+            if self.is_serving()
+                && inode.opens.get() > 0
+                && inode.writers.get() == 0
+                && let Ok(attr) = self.fs.getattr(inode.file.id).await
+            {
+                self.cache.lower_for_appends(&inode, attr.size).await;
+            }
+        };
+        stream::iter(inodes).for_each_concurrent(AT_ONCE, lower).await;
     }
 
     async fn renew_attributes(&self, inode: &Rc<Inode>) {
@@ -260,7 +284,9 @@ impl Adapter {
             _ = self.fs.getattr_locked(inode.file.id, true).await;
         }
         self.cache.raise_unless_current(&inode.file, attr.size).await;
-        self.cache.lower_for_appends(inode, attr.size).await;
+        if inode.writers.get() > 0 {
+            self.cache.lower_for_appends(inode, attr.size).await;
+        }
         self.cache.bring_owner(&inode.file, &attr, |other| other.id == inode.id).await;
     }
 }

@@ -1,0 +1,22 @@
+# A takeover with many open files stopped every call for tens of seconds
+
+Found by a tester (a model). With 40,000 open files, a bystander waited 25 s after a kill.
+
+## Causes
+
+The watchdog had hidden the end of each file, and to give one back takes three calls of the node's own. Programs waited for all of those.
+
+Each of those calls also opens the root. Its release names no thread, so it was held back with the programs' requests. The kernel searches the waiting requests for each reply, and that took over 40% of the processor time.
+
+## Fix
+
+The node's own releases are answered at once. Programs wait 2 s at most for the sizes of the files that have no writer, and the rest follow while they run.
+
+## What is left
+
+Every file is still opened again before any call is answered. Until its size is back, `statx` with `AT_STATX_DONT_SYNC` shows 4 EiB, and a lock that counts from the end goes by that.
+Neither asks the node, and the only other choice is [a false end of file](a-false-end-between-two-nodes.md).
+
+## Tests
+
+In `tests/rejoining/descriptors.rs`: `a_takeover_leaves_none_of_its_own_closes_waiting` and `a_successor_serves_before_it_has_lowered_every_size`.
