@@ -27,6 +27,10 @@ It now has a group of its own, passes no loss on to its parent, and is never ref
 
 These are from reading. Futexes with priority inheritance are not woken, nor are threads that the node may not trace, or that have mapped the file only for reading.
 A node that dies takes its stores along, and no robust mutex hears of that. So its mutex can stay locked, or what that guards can fall back. LMDB keeps the number of its last commit there, so all its users must then close it.
+`lmdb_keeps_the_last_commit_of_a_node_that_has_died` shows that, and is expected to fail. A survivor's first commit may say `EIO`, but its next overwrites.
+
+Two fixes were weighed and not built. To fail the survivors' page faults would kill every reader of a database whenever one reader's node dies.
+To set `FUTEX_OWNER_DIED` should make LMDB mend itself, but the file system would then change a program's bytes by a guess at their layout.
 
 ## Test
 

@@ -14,7 +14,8 @@ The node's own releases are answered at once. Programs wait 2 s at most for the 
 
 ## What is left
 
-Every file is still opened again before any call is answered. Until its size is back, `statx` with `AT_STATX_DONT_SYNC` shows 4 EiB, and a lock that counts from the end goes by that.
+Every file is still opened again before any call is answered. With 100,000, a bystander waited 33 s, in a development build on an overloaded machine. No release build was timed.
+Until its size is back, `statx` with `AT_STATX_DONT_SYNC` shows 4 EiB, and a lock that counts from the end goes by that.
 Neither asks the node, and the only other choice is [a false end of file](a-false-end-between-two-nodes.md).
 
 ## Tests

@@ -30,9 +30,17 @@ Each write to a file that is open on another node, as under `tail -f`, waits for
 ## What is left
 
 An `fsync` of a *directory* on another node still succeeds after a plain mount has died with names that it had not confirmed. So does one through a descriptor that was opened after the death, unless a successor has counted the loss by then.
+`an_fsync_of_a_directory_covers_the_names_of_a_node_that_has_died` is expected to fail. Programs open a directory just to sync it, so only a commit for every change of a name would mend that, as under `--rejoin`.
 
-The first fix left out stores to a mapping, as two testers (models) found. The successor now counts those too. Until it has, and on a plain mount, another node's `fsync` succeeds:
-nothing tells of a store, and nothing on the disk says which files a dead node had mapped. `an_fsync_on_another_node_covers_the_stores_of_one_that_has_died` is expected to fail.
+## Stores to a mapping
+
+The first fix left those out, as two testers (models) found. A successor counts them, but late, and a plain mount has none.
+So a mapper now counts a loss in advance, if another node has the file open, and takes it back with the pages (`fs/src/data/presumed_loss.rs`).
+
+That costs two more commits each time that such a file's pages come to a node. **The error is false if the dead node had only loaded,** or had synced, and nothing can tell.
+With `--rejoin` the successor's count gives a second error. The checkers of `torture` and the simulator now allow a sync's `EIO` after the death of a node that had that file mapped for writing, and nothing else.
+
+The tests are `an_fsync_on_another_node_covers_the_stores_of_one_that_has_died` and `but_does_not_fail_for_a_mapper_that_had_given_up_its_pages`.
 
 ## Tests
 

@@ -353,14 +353,76 @@ fn a_last_step_that_leaves_the_close_to_its_exit_fails_if_it_has_lost_a_write() 
 
 #[test]
 fn an_fsync_on_another_node_covers_the_stores_of_one_that_has_died() {
-    known_bug("fsync-confirmed-a-write-that-died-with-its-node", "a lost store is confirmed", || {
+    let rig = Rig(Farm::new(3));
+    rig.put("table", "old");
+    let syncer = File::open(rig.path(1, "table")).unwrap();
+    rig.set_failpoints("fuse.write_mapped.before_write hold");
+    let _job = rig.job("pages = mmap.mmap(os.open('table', os.O_RDWR), 0); pages.write(b'new'); pause()");
+    rig.node(0).kill();
+    rig.shell("sync 2/table");
+    assert!(syncer.sync_all().is_err() || rig.get("table") == "new", "a lost store is confirmed");
+    syncer.sync_all().unwrap();
+    drop(syncer);
+    rig.finish();
+}
+
+#[test]
+fn but_does_not_fail_for_a_mapper_that_had_given_up_its_pages() {
+    for way in ["lock", "close", "leave"] {
         let rig = Rig(Farm::new(3));
         rig.put("table", "old");
         let syncer = File::open(rig.path(1, "table")).unwrap();
+        let job = rig.job(
+            "pages = mmap.mmap(os.open('table', os.O_RDWR), 0); pages.write(b'new'); pages.flush(); pause()",
+        );
+        match way {
+            "lock" => syncer.sync_all().unwrap(),
+            "close" => {
+                rig.set_failpoints("fs.unmapped.done sleep:1");
+                job.expect(&[]);
+                rig.node(0).wait_for_failpoint("fs.unmapped.done");
+            }
+            _ => rig.node(0).leave(),
+        }
+        if way != "leave" {
+            rig.node(0).kill();
+        }
+        assert!(syncer.sync_all().is_ok(), "{way}");
+        assert_eq!(rig.get("table"), "new");
+        drop(syncer);
+        rig.finish();
+    }
+}
+
+#[test]
+fn lmdb_keeps_the_last_commit_of_a_node_that_has_died() {
+    const LMDB: &str = "from ctypes import *
+lib, env, txn, table = CDLL('liblmdb.so.0'), c_void_p(), c_void_p(), c_uint()
+def call(name, *arguments): assert getattr(lib, 'mdb_' + name)(*arguments) == 0, name
+def add(key):
+    item, stat = (c_size_t * 2)(len(key), cast(key, c_void_p).value), (c_size_t * 5)()
+    call('txn_begin', env, None, 0, byref(txn)); call('dbi_open', txn, None, 0, byref(table))
+    call('put', txn, table, item, item, 0); call('stat', txn, table, stat); call('txn_commit', txn)
+    return stat[4]
+call('env_create', byref(env)); call('env_open', env, b'.', 0, 0o644); pause()";
+    known_bug("a-futex-was-woken-on-one-node-only", "keys: 1", || {
+        let rig = Rig(Farm::new(3));
+        let survivor = rig.start_job(
+            1,
+            &format!(
+                "{LMDB}
+try: keys = add(b'second')
+except AssertionError: keys = add(b'second')  # Its first sync may report the death.
+say(f'keys: {{keys}}')"
+            ),
+        );
+        survivor.wait_for_log("at half");
+        let victim = rig.job(&format!("{LMDB}; add(b'first'); pause('committed')"));
         rig.set_failpoints("fuse.write_mapped.before_write hold");
-        let _job = rig.job("pages = mmap.mmap(os.open('table', os.O_RDWR), 0); pages.write(b'new'); pause()");
+        victim.go("half");
+        victim.wait_for_log("at committed");
         rig.node(0).kill();
-        assert!(syncer.sync_all().is_err() || rig.get("table") == "new", "a lost store is confirmed");
+        survivor.expect(&["keys: 2"]);
         rig.finish();
     });
 }
@@ -446,4 +508,18 @@ fn a_last_step_that_leaves_the_close_to_its_exit_loses_nothing() {
         assert_eq!(rig.get(&name.to_string()), *contents, "{step}");
     }
     rig.finish();
+}
+
+#[test]
+fn an_fsync_of_a_directory_covers_the_names_of_a_node_that_has_died() {
+    known_bug("fsync-confirmed-a-write-that-died-with-its-node", "a lost name is confirmed", || {
+        let rig = Rig(Farm::new(3));
+        rig.shell("mkdir 0/shots 0/shots/first; sync 0/shots");
+        rig.set_failpoints(NO_COMMITS);
+        rig.shell("mkdir 0/shots/second");
+        rig.node(0).kill();
+        let synced = File::open(rig.path(1, "shots")).unwrap().sync_all();
+        assert!(synced.is_err() || rig.path(1, "shots/second").exists(), "a lost name is confirmed");
+        rig.finish();
+    });
 }

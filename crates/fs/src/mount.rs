@@ -211,6 +211,7 @@ impl Fs {
     pub async fn unmount(&self) -> Result<()> {
         let unmount = async {
             self.outlast_trusts().await;
+            self.all_unmapped().await;
             self.turns.begin_leaving();
             let synced = self.sync().await;
             self.turns.outlast_background().await;

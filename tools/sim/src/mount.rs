@@ -31,6 +31,9 @@ pub struct Mount {
     pub buried: Cell<Option<Moment>>,
     /// The files that its clients have come across, newest last. Ids do not pass between nodes.
     pub known: RefCell<Vec<Known>>,
+    /// The files that its programs have opened for both reading and writing, and those of which they have asked for pages.
+    pub opened_to_store: RefCell<BTreeSet<allmend_fs::FileId>>,
+    pub paged: RefCell<BTreeSet<allmend_fs::FileId>>,
     /// By when they began.
     pub calls_under_way: RefCell<BTreeSet<(u64, String)>>,
     pub clients: Cell<usize>,
@@ -64,6 +67,8 @@ impl Mount {
             joined: Cell::default(),
             buried: Cell::default(),
             known: RefCell::default(),
+            opened_to_store: RefCell::default(),
+            paged: RefCell::default(),
             calls_under_way: RefCell::default(),
             clients: Cell::new(0),
             machine: RefCell::default(),
@@ -212,6 +217,11 @@ impl Mount {
             }
             sleep(MOMENT).await;
         }
+    }
+
+    /// Whether it is gone without having left.
+    pub fn has_died(&self, farm: &Farm) -> bool {
+        !self.has_left.get() && (self.has_ended() || self.is_fenced(farm))
     }
 
     pub fn is_member(&self) -> bool {

@@ -102,6 +102,8 @@ pub enum Chore {
     SetMode,
     /// A step of a probe, which judges the answer itself.
     Probe(Line),
+    /// An `fsync` or `msync` of a file that this other node has mapped for writing. Its first failure ends the visit.
+    SyncBeside(LifeId),
 }
 
 /// Where a step stands in the scripts: the first letters of its file, and its line.

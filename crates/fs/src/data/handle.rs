@@ -119,7 +119,7 @@ impl Fs {
             handle.losses_seen.set(losses_seen);
             handle.losses_at_open = losses_seen;
             if rights & crate::WRITE != 0
-                && inherited.is_some_and(|it| locked.fields().losses.get() != losses_seen.wrapping_add(it))
+                && inherited.is_some_and(|it| locked.losses() != losses_seen.wrapping_add(it))
             {
                 open.failures.borrow_mut().1 = Some(Error::WritesLost);
                 handle.failures_seen.update(|seen| seen.wrapping_sub(1));
@@ -232,7 +232,7 @@ impl Fs {
         match self.stat_and_lock(file).await {
             // A directory can be deleted while it is open.
             Err(Error::Stale) => Ok(None),
-            seen => Ok(seen?.1.map(|locked| locked.fields().losses.get())),
+            seen => Ok(seen?.1.map(|locked| locked.losses())),
         }
     }
 
@@ -265,12 +265,12 @@ impl Fs {
             open
         });
         let failures_seen = Cell::new(open.failures.borrow().0);
-        let losses_seen = Cell::new(locked.fields().reported_losses.get());
+        let losses_seen = Cell::new(locked.reported_losses());
         Handle {
             file: locked.id,
             open: Some(open),
             failures_seen,
-            losses_at_open: locked.fields().losses.get(),
+            losses_at_open: locked.losses(),
             losses_seen,
             stream: Arc::default(),
             locking: OnceCell::new(),

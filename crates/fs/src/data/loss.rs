@@ -72,7 +72,7 @@ impl Fs {
     pub(super) async fn note_losses_reported(&self, handle: &Handle) -> Result<()> {
         let locked = self.exclusive(handle.file()).await?;
         let fields = locked.fields();
-        handle.losses_seen.set(fields.losses.get());
+        handle.losses_seen.set(locked.losses());
         if fields.reported_losses != fields.losses {
             let space = Reservation::empty(&self.pool);
             let mut edit = Edit::new(self, &locked, &space);

@@ -16,6 +16,7 @@ mod lost_copies;
 mod mapper;
 mod mapping;
 mod presence;
+mod presumed_loss;
 mod punch;
 mod question;
 mod read;

@@ -74,6 +74,7 @@ impl Fs {
             if growth.is_empty() || locked.size() <= announced {
                 let bytes = offset..offset.saturating_add(length as u64);
                 Box::pin(self.hand_out_holes(&locked, bytes, is_for_writer)).await?;
+                Box::pin(self.presume_loss(&locked)).await?;
                 // This node is now the file's mapper.
                 locked.guard().set_sticky(true);
                 return read(&locked).await;

@@ -130,7 +130,7 @@ impl Fs {
         }
         self.commit([edit]).await?;
         if let Some(open) = self.open_file(locked.id).filter(|_| size == 0) {
-            open.emptied_after.set(Some(locked.fields().losses.get()));
+            open.emptied_after.set(Some(locked.losses()));
         }
         failpoint("fs.truncate.after_commit").await;
         Ok(())

@@ -77,6 +77,19 @@ impl Adapter {
         !self.mappers_with_pages().is_empty()
     }
 
+    /// Tells the file system once `open`, which is being released, has gone. A save may still have it in hand.
+    pub(super) fn note_unmapping(&self, open: &Rc<OpenFile>) {
+        let (fs, file, open) = (Rc::downgrade(&self.fs), open.handle.file(), Rc::downgrade(open));
+        if self.fs.presumes_loss(file) {
+            spawn(async move {
+                while open.strong_count() > 0 {
+                    sleep(PATIENCE).await;
+                }
+                fs.upgrade()?.unmapped(file).await.ok()
+            });
+        }
+    }
+
     /// Makes every store durable within a second.
     pub async fn keep_saving_stores(&self) -> ! {
         let under_way = &RefCell::new(FxHashMap::<NodeId, Save>::default());

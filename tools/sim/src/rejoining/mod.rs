@@ -66,14 +66,16 @@ struct Seat {
 }
 
 /// Runs one seed, and panics if a promise is broken. Returns how many jobs have succeeded, and how many have failed.
-pub fn run_rejoining(seed: u64) -> [u32; 2] {
+///
+/// Each node has one of these `confirm_within_ms`. A longer time leaves more to lose.
+pub fn run_rejoining(seed: u64, confirm_within_ms: &[u64]) -> [u32; 2] {
     Sim::new(seed).block_on(async {
         sim::set_time_limit(Duration::from_secs(300));
         let disk_host = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
         let disk = SimDisk::with_controllers(disk_host, 1 << 30, 1);
         let plan = Plan { slots: Some(2 * NODES as u16), journal_bytes: Some(4 << 20) };
         allmend_fs::mkfs(&connect(&disk).await.expect("it is up"), plan, false).await.expect("it is blank");
-        let seats = Vec::from_iter((0..NODES).map(Seat::new));
+        let seats = Vec::from_iter((0..NODES).map(|index| Seat::new(index, confirm_within_ms)));
         let supervisors =
             Vec::from_iter(seats.iter().map(|seat| env::spawn(seat.clone().supervise(disk.clone()))));
         let shop = jobs::Shop::open(seats[0].clone()).await;
@@ -101,7 +103,7 @@ async fn connect(disk: &SimDisk) -> Option<Disk> {
 }
 
 impl Seat {
-    fn new(index: usize) -> Rc<Self> {
+    fn new(index: usize, confirm_within_ms: &[u64]) -> Rc<Self> {
         let [host, programs] = [("node", 1), ("kernel", 3)]
             .map(|(name, net)| Host::new(format!("{name}{index}"), [10, net, 0, index as u8].into()));
         programs.copy_clock(host);
@@ -115,8 +117,7 @@ impl Seat {
         };
         let memory = MEMORY.with(|all| all[index]);
         memory.iter().for_each(|word| word.store(0, Relaxed));
-        // A longer time leaves more to lose.
-        let confirm_within = Duration::from_millis(pick(&[5, 300]));
+        let confirm_within = Duration::from_millis(pick(confirm_within_ms));
         let precautions = Precautions { confirm_within, is_exported: false, kernel_resends: true };
         let (features, barred, is_served, is_upgraded, told_to_hand_over, rejoins) = Default::default();
         let kernel = Kernel::mount(programs, settings);

@@ -3,9 +3,11 @@
 //! Sizes, offsets and lengths are whole sectors, and a mapping is stored to only in the first sector of a page. So a
 //! store never lies past the end in a page that exists, where POSIX would not say what becomes of it.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use allmend_env::{sim, sleep, yield_now};
+use allmend_fs::FileId;
 use allmend_kernel_model::{
     BusError, Change, Credentials, File, Found, Mapping, PAGE, Path, Process, Release, Result,
 };
@@ -22,6 +24,7 @@ use crate::farm::Farm;
 use crate::model::Kind;
 use crate::model::contents::{Noise, Seen};
 use crate::model::rights::{READ, WRITE};
+use crate::mount::Mount;
 
 const FILE_PAGES: u64 = 3;
 const OPEN_FILES_MAX: usize = 3;
@@ -56,6 +59,8 @@ pub struct Program {
     files: Vec<File>,
     mapping: Option<Mapping>,
     directory: Option<File>,
+    /// The file and the dead mount for whose sake each of its syncs has failed.
+    excuses: RefCell<Vec<(FileId, usize)>>,
 }
 
 impl Program {
@@ -69,6 +74,7 @@ impl Program {
             files: Vec::new(),
             mapping: None,
             directory: None,
+            excuses: RefCell::default(),
         }
     }
 
@@ -369,6 +375,9 @@ impl Program {
         };
         let file = self.open(&self.any_place(), flags).await.filter(|file| !file.is_directory())?;
         self.files.push(file.clone());
+        if file.is_readable() && file.is_writable() {
+            self.machine.mount.opened_to_store.borrow_mut().insert(self.machine.file_of(file.nodeid()));
+        }
         Some(file)
     }
 
@@ -469,6 +478,19 @@ impl Program {
         self.call(call, &[], Some(file), make).await.ok().map(drop)
     }
 
+    /// Whether a sync of `file` may fail since a node has died that had it mapped for writing: once for each descriptor.
+    fn take_excuse(&self, file: FileId) -> bool {
+        let mut taken = self.excuses.borrow_mut();
+        let excuses = |mount: &&Rc<Mount>| {
+            [&mount.opened_to_store, &mount.paged].iter().all(|files| files.borrow().contains(&file))
+                && mount.has_died(&self.farm)
+                && taken.iter().filter(|it| **it == (file, mount.number)).count() <= OPEN_FILES_MAX
+        };
+        let excuse = self.farm.mounts.borrow().iter().find(excuses).map(|mount| (file, mount.number));
+        taken.extend(excuse);
+        excuse.is_some()
+    }
+
     /// Makes a system call, and records it.
     async fn call(
         &self,
@@ -486,6 +508,11 @@ impl Program {
         let is_being_undone =
             || node.is_some_and(|nodeid| Machine::is_being_undone(farm, machine.file_of(nodeid)));
         let follows_kill = is_being_undone();
+        if let (Call::Load(..) | Call::Store(..) | Call::Read(Reading::Splice, ..), Some(nodeid)) =
+            (&call, node)
+        {
+            mount.paged.borrow_mut().insert(machine.file_of(nodeid));
+        }
         let under_way = (began.tick, format!("pid {pid} of user {uid}: {call:?} {paths:?} of node {node:?}"));
         tracing::debug!("mount {} calls, {}", mount.number, under_way.1);
         mount.calls_under_way.borrow_mut().insert(under_way.clone());
@@ -504,7 +531,9 @@ impl Program {
         // `SIGBUS` is a mapping's only way to fail.
         let has_failed = matches!(result, Err(Errno::IO))
             || matches!(result, Ok(Answer::BusError)) && mount.is_fenced(farm);
-        if has_failed && !machine.has_stopped() {
+        let may_lack_stores = matches!((&call, &result), (Call::Fsync | Call::Msync, Err(Errno::IO)))
+            && node.is_some_and(|nodeid| self.take_excuse(machine.file_of(nodeid)));
+        if has_failed && !may_lack_stores && !machine.has_stopped() {
             mount.give_time_to_stop(farm).await;
         }
         let trail = process.take_trail();
@@ -537,6 +566,7 @@ impl Program {
             is_unasked: !trail.sent_change,
             can_map: machine.release >= Release(6, 6),
             had_lease,
+            may_lack_stores,
             has_stopped: machine.has_stopped(),
             follows_kill: follows_kill || is_being_undone(),
             was_killed: machine.kernel.is_killed(pid),

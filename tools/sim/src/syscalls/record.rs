@@ -30,6 +30,8 @@ pub struct Record {
     pub can_map: bool,
     /// Whether the node had its lease when the call began, and when it ended.
     pub had_lease: bool,
+    /// Whether it is a sync that has said `EIO` after the death of a node that could have stored to its file.
+    pub may_lack_stores: bool,
     /// Whether the node had stopped when the call ended.
     pub has_stopped: bool,
     /// Whether it began or ended while a node was still finishing a killed process's change of its open file.

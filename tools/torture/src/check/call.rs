@@ -41,7 +41,8 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
         let full = timeline.touches(op.start, op.end, |is| is == Condition::Full);
         judge(Promise::HonestEnospc, full && op.call != Call::Chore(Chore::Close));
     } else if !life.troubled_by(op.end) {
-        judge(Promise::NoError, !op.failed());
+        let may_lack_stores = matches!(op.call, Call::Chore(Chore::SyncBeside(mapper)) if timeline.life(mapper).crashed_by(op.end));
+        judge(Promise::NoError, !op.failed() || may_lack_stores && op.answer == Answer::Failed(libc::EIO));
     }
 
     if let (Answer::Failed(errno), true) = (&op.answer, life.crashed_by(op.end)) {

@@ -238,8 +238,12 @@ impl Client {
 
     /// Calls `fsync`, or one time in three `fdatasync`.
     pub fn sync(&mut self, file: &File) -> Step {
+        self.sync_as(Chore::Sync, file)
+    }
+
+    pub fn sync_as(&mut self, chore: Chore, file: &File) -> Step {
         let data_only = self.rng.random_ratio(1, 3);
-        self.chore(Chore::Sync, || if data_only { file.sync_data() } else { file.sync_all() })
+        self.chore(chore, || if data_only { file.sync_data() } else { file.sync_all() })
     }
 
     /// A descriptor for reading and writing `path`, from an earlier visit if there is one.

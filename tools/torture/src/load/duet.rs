@@ -18,7 +18,7 @@ use super::{Errand, Mount};
 use crate::history::{Answer, Call, Chore, MIXED, Stamp};
 use crate::pattern::{Family, Pattern, WORD_BYTES};
 use crate::promise::Promise;
-use crate::timeline::Micros;
+use crate::timeline::{LifeId, Micros};
 
 const LIMIT_BYTES: usize = MAPPED_BYTES;
 const TURNS: usize = 30;
@@ -32,12 +32,14 @@ struct Player<'a> {
     client: &'a mut Client,
     file: File,
     mapping: Mapping,
+    /// What its syncs are recorded as.
+    sync: Chore,
 }
 
 impl<'a> Player<'a> {
-    fn new(client: &'a mut Client, file: File, mapper: &Mapper) -> Step<Self> {
+    fn new(client: &'a mut Client, file: File, mapper: &Mapper, partner: LifeId) -> Step<Self> {
         let mapping = client.chore(Chore::Map, || mapper.map(&file))?;
-        Ok(Self { client, file, mapping })
+        Ok(Self { client, file, mapping, sync: Chore::SyncBeside(partner) })
     }
 
     /// Some bytes below `end`: whole pages or not, few or many.
@@ -55,11 +57,11 @@ impl<'a> Player<'a> {
         let (offset, len, end) = (range.start as u64, range.len() as u64, due.len().max(range.end));
         let mut bytes = PATTERN.fill(self.client.load.stamp(), range.len() + WORD_BYTES);
         bytes.truncate(range.len());
-        let Self { client, file, mapping } = self;
+        let Self { client, file, mapping, sync } = self;
         let mut allocate = |mode| client.chore(Chore::Allocate, || fallocate(&*file, mode, offset, len));
         let what = match kind {
             0 => {
-                client.chore(Chore::Write, || mapping.store(range.start, &bytes))?;
+                client.chore(*sync, || mapping.store(range.start, &bytes))?;
                 due[range.clone()].copy_from_slice(&bytes);
                 "store and msync"
             }
@@ -91,7 +93,7 @@ impl<'a> Player<'a> {
 
     /// Reads the file both ways. The mapping goes first, unless it has a new size to learn.
     fn look(&mut self, due: &[u8], resized: bool) -> Step<[Finding; 2]> {
-        let Self { client, file, mapping } = self;
+        let Self { client, file, mapping, .. } = self;
         let mut ways: [(Promise, &dyn Fn() -> io::Result<_>); 2] = [
             (Promise::FreshMapping, &|| Ok(compare(&mapping.load(due.len())?, due))),
             (Promise::Sparse, &|| match rustix::fs::seek(&*file, SeekFrom::End(0))? {
@@ -152,8 +154,11 @@ impl Client {
     pub fn duet(&mut self, partner: &mut Client, mapper: &Mapper, rest: impl Fn()) -> Step {
         self.with_new_file(|client, path, file| {
             let theirs = partner.open(path, OFlags::RDWR)?;
-            let (mut writer, mut reader) =
-                (Player::new(client, file, mapper)?, Player::new(partner, theirs, mapper)?);
+            let lives = [client.life, partner.life];
+            let (mut writer, mut reader) = (
+                Player::new(client, file, mapper, lives[1])?,
+                Player::new(partner, theirs, mapper, lives[0])?,
+            );
             let mut due = Vec::new();
             for _ in 0..TURNS {
                 let (mut changes, mut resized) = (Vec::new(), false);
@@ -163,8 +168,8 @@ impl Client {
                     resized |= due.len() != len_bytes;
                 }
                 let findings = reader.look(&due, resized)?;
-                writer.client.sync(&writer.file)?;
-                reader.client.sync(&reader.file)?;
+                writer.client.sync_as(writer.sync, &writer.file)?;
+                reader.client.sync_as(reader.sync, &reader.file)?;
                 let context =
                     format!("in {path}, after node{} did: {}", writer.client.node, changes.join("; "));
                 findings
