@@ -288,7 +288,7 @@ class NfsLock:
 class SmbLock:
     """The same over SMB. Samba's clients have no call for it, so this speaks just enough of [MS-SMB2] itself."""
 
-    NEGOTIATE, SESSION_SETUP, TREE_CONNECT, CREATE, LOCK = 0, 1, 3, 5, 10
+    NEGOTIATE, SESSION_SETUP, TREE_CONNECT, CREATE, CLOSE, WRITE, LOCK = 0, 1, 3, 5, 6, 9, 10
     GO_ON = 0xC0000016
 
     def __init__(self, path):
@@ -299,10 +299,20 @@ class SmbLock:
             self.call(
                 self.SESSION_SETUP, struct.pack("<H10xHH8x", 25, 88, 8 + len(login)) + b"NTLMSSP\0" + login
             )
-        share, path = (text.replace("/", "\\").encode("utf-16le") for text in ["//127.0.0.1/farm", path])
+        share = r"\\127.0.0.1\farm".encode("utf-16le")
         self.call(self.TREE_CONNECT, struct.pack("<H2xHH", 9, 72, len(share)) + share)
+        self.file = self.open(path)
+
+    def open(self, path):
+        path = path.replace("/", "\\").encode("utf-16le")
         how = struct.pack("<H22xI4xII4xHH8x", 57, 0xC0000000, 7, 1, 120, len(path))
-        self.file = self.call(self.CREATE, how + path)[64:80]
+        return self.call(self.CREATE, how + path)[64:80]
+
+    def write(self, file, data):
+        self.call(self.WRITE, struct.pack("<HHI8x16s16x", 49, 112, len(data), file) + data)
+
+    def close(self, file):
+        self.call(self.CLOSE, struct.pack("<H6x16s", 24, file))
 
     def call(self, command, body):
         header = struct.pack(

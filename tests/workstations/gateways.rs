@@ -179,6 +179,50 @@ fn only_the_smb_client_whose_write_was_lost_is_cut_off() {
     gateway.finish(&rig);
 }
 
+fn lose_an_smb_lock(fault: impl FnOnce(&Rig, &mut Gateway)) {
+    let rig = rig();
+    let mut gateway = Gateway::samba(&rig, 0);
+    let client = start(&rig, "loses_a_lock", &gateway.address);
+    client.wait_for_log("at locked");
+    fault(&rig, &mut gateway);
+    tell(&rig, "locked");
+    expect_success(client);
+    gateway.finish(&rig);
+}
+
+#[test]
+fn an_smb_client_that_has_lost_a_lock_changes_nothing_until_it_closes_that_file() {
+    lose_an_smb_lock(|rig, _| _ = rig.renew(Fault::Kill));
+}
+
+#[test]
+fn nor_does_that_smb_client_if_the_files_pages_are_lost_too_and_more_nodes_follow() {
+    lose_an_smb_lock(|rig, _| {
+        let mut mapper = Command::new("python3");
+        let script = "import glob, mmap, signal, sys
+file = open(*glob.glob(sys.argv[1]), 'r+'); pages = mmap.mmap(file.fileno(), 0); print(pages[:]); signal.pause()";
+        mapper.args(["-uc", script]).arg(rig.path(0, "*/database"));
+        let mapper = rig.start(mapper);
+        mapper.wait_for_log("rows");
+        for fault in [Fault::Kill, Fault::Cut, Fault::Upgrade] {
+            rig.renew(fault);
+        }
+    });
+}
+
+#[test]
+fn nor_does_that_smb_client_if_samba_restarts() {
+    allmend_env::known_bug("an-smb-client-outlived-its-lock", "AssertionError: it has overwritten", || {
+        lose_an_smb_lock(|rig, gateway| {
+            gateway.server.kill();
+            wait_until("Samba to end", || {
+                rig.shell("ss -Htn state listening state established 'sport = 445'").is_empty()
+            });
+            *gateway = Gateway::samba(rig, 0);
+        })
+    });
+}
+
 #[test]
 fn an_nfs_handle_outlives_its_server_and_its_mount_and_is_good_on_another_gateway() {
     let rig = rig();

@@ -8,6 +8,7 @@ import itertools
 import multiprocessing
 import os
 import random
+import struct
 import subprocess
 import sys
 import time
@@ -196,6 +197,40 @@ def loses_a_write():
     for other in [neighbour, Smb(server)]:
         other.save(f"{top}/scene", b"again")
         assert (shot / "scene").read_bytes() == b"again"
+
+
+def loses_a_lock():
+    """A job gets its lock, and changes that file and another. If it is cut off it goes on, as Linux's client does."""
+    files = [shot / "database", shot / "index"]
+    for file in files:
+        file.write_bytes(b"rows")
+    desk = SmbLock(f"{top}/database")
+    desk.take()
+    pause("locked")
+    with open(shot / "database", "r+") as job:
+        fcntl.lockf(job, fcntl.LOCK_EX, 4)
+        for file in files:
+            file.write_bytes(b"news")
+    try:
+        index = desk.open(f"{top}/index")
+    except (ConnectionError, struct.error):
+        desk = SmbLock(f"{top}/database")
+        fails(desk.take)
+        index = desk.open(f"{top}/index")
+    refusals = [fails(lambda file=file: desk.write(file, b"late")) for file in (desk.file, index)]
+    assert [file.read_bytes() for file in files] == [b"news"] * 2, "it has overwritten the job's work"
+    assert all(refusals)
+    Smb(server).save(f"{top}/scene", b"another desk's")
+    fails(desk.release)
+    fails(lambda: desk.close(desk.file))
+    # The kernel tells the node of a close in the background.
+    while fails(lambda: desk.write(index, b"next")):
+        time.sleep(0.01)
+    desk.file = desk.open(f"{top}/database")
+    while fails(desk.take):
+        time.sleep(0.01)
+    desk.write(desk.file, b"next")
+    assert [file.read_bytes() for file in files] == [b"next"] * 2
 
 
 def keeps_a_handle():

@@ -33,6 +33,13 @@ pub struct Servers {
     failed_syncs: RefCell<FxHashMap<FileId, Vec<Option<u32>>>>,
 }
 
+impl crate::Program {
+    /// Whether it is Samba's server, which has a process for each client.
+    pub fn is_samba(&self) -> bool {
+        self.name.starts_with("smbd")
+    }
+}
+
 /// Whether each user who may write to `dir` is root, owns `file`, or may read and write it.
 fn may_every_writer_link(dir: &Permissions, file: &Permissions) -> bool {
     let allows =
@@ -129,8 +136,7 @@ impl Adapter {
     /// Fails if `thread`, which is about to take `name` away, may mean a file that has lost that name.
     pub(super) async fn expect_served_name(&self, name: &Name, thread: u32) -> Result<(), Errno> {
         let kernel = &*self.cache.kernel;
-        let is_samba =
-            self.is_exported() && kernel.program_of(thread).is_some_and(|it| it.name.starts_with("smbd"));
+        let is_samba = self.is_exported() && kernel.program_of(thread).is_some_and(|it| it.is_samba());
         let Some(dir) = self.file_of(name.0).filter(|_| is_samba) else { return Ok(()) };
         let Some(file) = self.fs.resolve(dir, &name.1).await.map_err(errno)?.0 else { return Ok(()) };
         if kernel.holds_without_namesake(thread, file.block().0).await {

@@ -134,6 +134,12 @@ pub fn open_inodes(tables: &crate::tables::Tables) -> rustc_hash::FxHashSet<Node
     tables.handles.records().map(|record| Descriptor(record).inode()).collect()
 }
 
+/// The threads that have taken locks through descriptors that are still open, and hold them or have lost them.
+pub fn lockers(tables: &crate::tables::Tables) -> rustc_hash::FxHashSet<u32> {
+    let locked = tables.handles.records().filter(|it| Descriptor(*it).has(HAS_LOCKS | IS_BARRED));
+    locked.map(|it| Member::from_word(it.get(LOCKER)).thread).collect()
+}
+
 impl Succession {
     /// Must come before any record of who depends on a write is taken out, since that write may have been dropped.
     pub(super) fn note_dropped_writes(&self, fs: &allmend_fs::Fs) {
@@ -146,6 +152,18 @@ impl Succession {
         self.descriptors.borrow().get(&handle).is_some_and(|it| {
             it.has(IS_BARRED) || it.has(HAS_LOST_WRITE) && kind == Kind::Sync && self.jobs.is_elder(thread)
         })
+    }
+
+    /// Whether a file server's client may count on a lock that `descriptor` has lost. Its record then stays until the close.
+    pub(super) fn misleads_client(&self, descriptor: Descriptor) -> bool {
+        self.precautions.is_exported && descriptor.has(IS_BARRED)
+    }
+
+    /// Whether `thread` serves such a client. It must change nothing, since a lock can guard other files than its own.
+    pub(super) fn serves_misled_client(&self, thread: u32) -> bool {
+        let server = std::cell::LazyCell::new(|| self.jobs.member(thread).thread);
+        let is_its = |it: &Descriptor| Member::from_word(it.0.get(LOCKER)).thread == *server;
+        self.descriptors.borrow().values().any(|it| self.misleads_client(*it) && is_its(it))
     }
 
     pub(super) fn inode_of(&self, handle: u64) -> Option<NodeId> {

@@ -41,7 +41,7 @@ use tokio::sync::Notify;
 
 pub use self::admission::RESENT;
 use self::descriptors::Descriptor;
-pub use self::descriptors::open_inodes;
+pub use self::descriptors::{lockers, open_inodes};
 pub use self::dismissed::note_dismissal;
 use self::risks::Risks;
 use super::Adapter;

@@ -79,6 +79,7 @@ impl Adapter {
         let recorded = Vec::from_iter(succession.descriptors.borrow().values().copied());
         for descriptor in recorded {
             match unanswered.contains(&descriptor.request()) || self.inode(descriptor.inode()).is_err() {
+                true if succession.misleads_client(descriptor) => {}
                 true => succession.remove_descriptor(descriptor.handle()),
                 false => open.entry(descriptor.inode()).or_default().push(descriptor),
             }

@@ -119,7 +119,9 @@ impl Adapter {
         for id in verdict.disowned.iter().copied().map(NodeId) {
             for descriptor in &open[&id] {
                 self.handles.close(descriptor.handle());
-                succession.remove_descriptor(descriptor.handle());
+                if !succession.misleads_client(*descriptor) {
+                    succession.remove_descriptor(descriptor.handle());
+                }
             }
             self.inode(id).into_iter().for_each(|inode| self.cache.disown(inode));
         }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use allmend_env::{sleep, spawn, timeout};
 use allmend_fuse::protocol::abi::TransferIn;
 use allmend_fuse::tables::{Note, Tables};
-use allmend_fuse::{Holder, Jobs, Loss, Member};
+use allmend_fuse::{Holder, Jobs, Loss, Member, lockers};
 use futures::future::LocalBoxFuture;
 use rustc_hash::FxHashMap;
 use rustix::io::Errno;
@@ -25,6 +25,7 @@ use rustix::process::{Pid, Signal, kill_process};
 use self::endings::Endings;
 use self::list::{List, group_exists, process_of, process_to_bar};
 use super::processes::{self, Process, numbers_in};
+use crate::callers::programs::program_of;
 use crate::callers::purposes::{is_printing, is_probing, may_append_in_pieces};
 use crate::mountpoint::Connection;
 use crate::threads::spawn_blocking;
@@ -86,9 +87,19 @@ impl State {
     }
 
     /// Kills the processes of the `losers`, and bars only those. It comes before their calls fail, so no client hears of that.
+    ///
+    /// One of Samba's is spared if it has had locks. Linux's client would reconnect, and go on whether or not it gets them
+    /// again (`cifs_reopen_file`). Only the errors of its old descriptors can stop it.
     fn kill(&self, losers: impl IntoIterator<Item = Member>) -> Result<(), String> {
         let found: Vec<_> = losers.into_iter().map(process_to_bar).collect::<Result<_, _>>()?;
-        let processes = BTreeSet::from_iter(found.iter().flatten().map(|it| it.id));
+        let mut processes = BTreeSet::from_iter(found.iter().flatten().map(|it| it.id));
+        for id in lockers(&self.tables) {
+            if program_of(id).is_some_and(|it| it.is_samba()) && processes.remove(&id) {
+                tracing::warn!(
+                    "Samba's process {id} can change nothing while its client keeps a file open whose lock is lost"
+                );
+            }
+        }
         for id in processes.iter().filter_map(|id| Pid::from_raw(*id as i32)) {
             tracing::warn!("killing process {id}, so that its clients learn that it may have lost something");
             match kill_process(id, Signal::KILL) {
