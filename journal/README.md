@@ -597,6 +597,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [One node with a wrong MTU got every healthy node fenced](bugs/wrong-mtu-gets-healthy-nodes-fenced.md)
 - [a-remount-cleared-nosuid](bugs/a-remount-cleared-nosuid.md)
 - [a-shutdown-cut-off-a-node-of-fstab](bugs/a-shutdown-cut-off-a-node-of-fstab.md)
+- [An unmount set off the automounter](bugs/an-unmount-set-off-the-automounter.md)
 - [an-automount-waited-for-itself](bugs/an-automount-waited-for-itself.md)
 - [any-job-could-log-in-to-the-disk](bugs/any-job-could-log-in-to-the-disk.md)
 - [fstab-refused-ordinary-options](bugs/fstab-refused-ordinary-options.md)

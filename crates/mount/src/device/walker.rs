@@ -9,7 +9,7 @@ use std::sync::mpsc;
 use allmend_fuse::{Walk, Walker};
 use bytes::Bytes;
 use futures::FutureExt;
-use rustix::fs::{AtFlags, Mode, OFlags, ResolveFlags, StatxFlags, open, openat2, statx};
+use rustix::fs::{Mode, OFlags, ResolveFlags, openat2};
 use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, open_tree};
 use tokio::sync::oneshot;
@@ -46,11 +46,7 @@ pub async fn start((mount, connection): (PathBuf, Connection), names: Vec<Bytes>
 
 fn walk(mount: &Path, connection: Connection, names: &[Bytes]) -> Option<Walk> {
     let how = OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC;
-    let mut dir = open(mount, how, Mode::empty()).ok()?;
-    let root = statx(&dir, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
-    if Connection::of(&root) != connection {
-        return None;
-    }
+    let mut dir = connection.directory_at(mount)?;
     // One name at a time, since the path may be longer than a call can take.
     for name in names {
         let enter = |dir: &OwnedFd| {

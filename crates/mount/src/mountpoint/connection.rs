@@ -1,9 +1,10 @@
 //! The device number of a mount, and the names that the kernel derives from it.
 
 use std::os::fd::OwnedFd;
+use std::path::Path;
 use std::{fmt, io};
 
-use rustix::fs::{Mode, OFlags, Statx};
+use rustix::fs::{AtFlags, FileType, Mode, OFlags, Statx, StatxFlags, open, statx};
 use rustix::mount::{FsMountFlags, FsOpenFlags, MountAttrFlags, fsconfig_create, fsmount, fsopen};
 
 /// Tells one FUSE connection from all others, for as long as the kernel keeps its file system.
@@ -15,6 +16,14 @@ pub struct Connection {
 }
 
 impl Connection {
+    /// Where `path` leads, if that is one of its directories. With `O_DIRECTORY`, an automounter would mount there again.
+    pub(crate) fn directory_at(self, path: &Path) -> Option<OwnedFd> {
+        let dir = open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
+        let seen =
+            statx(&dir, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+        (Self::of(&seen) == self && FileType::from_raw_mode(seen.stx_mode.into()).is_dir()).then_some(dir)
+    }
+
     /// That of the mount that a file is on.
     pub fn of(file: &Statx) -> Self {
         Self { major: file.stx_dev_major, minor: file.stx_dev_minor }

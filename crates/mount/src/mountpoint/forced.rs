@@ -11,7 +11,7 @@ use std::ffi::OsStr;
 use std::os::fd::{AsFd, AsRawFd};
 use std::path::Path;
 
-use rustix::fs::{AtFlags, CWD, FileType, Mode, OFlags, StatxFlags, statx};
+use rustix::fs::{AtFlags, CWD, FileType, StatxFlags, statx};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 use rustix::process::{Pid, PidfdFlags, PidfdGetfdFlags, pidfd_getfd, pidfd_open};
 
@@ -34,13 +34,10 @@ pub fn drop_pages(connection: Connection) {
 
 /// Drops the ACL of what `path` leads to, if that is a directory of this `connection`.
 pub fn drop_acl(connection: Connection, path: &Path) -> Option<()> {
-    let dir =
-        rustix::fs::open(path, OFlags::PATH | OFlags::DIRECTORY | OFlags::CLOEXEC, Mode::empty()).ok()?;
-    let seen = statx(&dir, "", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::empty()).ok()?;
+    let dir = connection.directory_at(path)?;
     let held = format!("/proc/self/fd/{}", dir.as_raw_fd());
     // On a mount that answers, the removal would succeed.
-    (Connection::of(&seen) == connection && is_dead(Path::new(&held)))
-        .then(|| _ = rustix::fs::removexattr(&held, "system.posix_acl_access"))
+    is_dead(Path::new(&held)).then(|| _ = rustix::fs::removexattr(&held, "system.posix_acl_access"))
 }
 
 fn numbers_in(dir: &Path) -> impl Iterator<Item = i32> + use<> {

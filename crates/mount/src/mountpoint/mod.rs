@@ -300,6 +300,6 @@ fn presence_of(connection: Connection) -> Option<u64> {
 /// The connection that is mounted at `path`, and the id of that mount.
 fn mount_at(path: &Path) -> io::Result<(Connection, u64)> {
     let unique_id = StatxFlags::from_bits_retain(libc::STATX_MNT_ID_UNIQUE);
-    let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC, unique_id)?;
+    let found = rustix::fs::statx(CWD, path, AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT, unique_id)?;
     Ok((Connection::of(&found), found.stx_mnt_id))
 }

@@ -43,7 +43,8 @@ impl MountTable {
 
     /// The mount that `path` is on.
     pub fn containing(&self, path: &Path) -> io::Result<Option<&Mount>> {
-        Ok(self.with_id(statx(CWD, path, AtFlags::STATX_DONT_SYNC, StatxFlags::empty())?.stx_mnt_id))
+        let how = AtFlags::STATX_DONT_SYNC | AtFlags::NO_AUTOMOUNT;
+        Ok(self.with_id(statx(CWD, path, how, StatxFlags::empty())?.stx_mnt_id))
     }
 
     pub(crate) fn with_id(&self, id: u64) -> Option<&Mount> {
