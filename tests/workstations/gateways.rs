@@ -9,7 +9,7 @@ use std::process::Command;
 
 use crate::common::{Process, contents, wait_until};
 use crate::exactness::access::{call_as_user, describe, plant};
-use crate::rejoining::rig::{Fault, NO_COMMITS, Rig};
+use crate::rejoining::rig::{Fault, Rig};
 
 struct Gateway {
     server: Process,
@@ -20,7 +20,11 @@ struct Gateway {
 }
 
 fn rig() -> Rig {
-    let rig = Rig::new(&["--export"]);
+    rig_with(&["--export"])
+}
+
+fn rig_with(options: &[&'static str]) -> Rig {
+    let rig = Rig::new(options);
     fs::write(rig.dir().join("clients.py"), include_str!("clients.py")).unwrap();
     fs::write(rig.dir().join("scenarios.py"), include_str!("scenarios.py")).unwrap();
     fs::write(rig.dir().join("guards.py"), include_str!("guards.py")).unwrap();
@@ -165,13 +169,10 @@ fn what_an_smb_client_has_saved_outlives_the_gateways_node() {
 }
 
 #[test]
-fn only_the_smb_client_whose_write_was_lost_is_cut_off() {
-    let rig = rig();
+fn an_smb_write_that_was_never_flushed_outlives_the_gateways_node() {
+    let rig = rig_with(&["--export", "--confirm-within", "10s"]);
     let gateway = Gateway::samba(&rig, 0);
-    let client = start(&rig, "loses_a_write", &gateway.address);
-    client.wait_for_log("at open");
-    rig.set_failpoints(NO_COMMITS);
-    tell(&rig, "open");
+    let client = start(&rig, "keeps_a_write", &gateway.address);
     client.wait_for_log("at written");
     rig.renew(Fault::Kill);
     tell(&rig, "written");

@@ -183,17 +183,16 @@ def saves_until_told():
         assert (shot / path).is_dir() if scene is None else (shot / path).read_bytes() == scene, path
 
 
-def loses_a_write():
-    """Its write is lost with the node, so it must not be told that the file is saved. Other clients go on."""
+def keeps_a_write():
+    """The node dies just after its write, which must be there: not every client could be told of a loss."""
     (shot / "scene").touch()
     file, neighbour = client.open(f"{top}/scene", writes=True), Smb(server)
     # At the first write Samba also sets an attribute, which waits for the disk.
     client.write(file, 0, b"old")
-    pause("open")
-    client.write(file, 0, b"lost")
+    client.write(file, 3, b" and new")
     pause("written")
-    assert (shot / "scene").read_bytes() in (b"", b"old")
-    assert fails(lambda: client.close(file))
+    assert (shot / "scene").read_bytes() == b"old and new"
+    client.close(file)
     for other in [neighbour, Smb(server)]:
         other.save(f"{top}/scene", b"again")
         assert (shot / "scene").read_bytes() == b"again"

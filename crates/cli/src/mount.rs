@@ -57,8 +57,8 @@ pub struct Args {
     #[arg(long, requires = "rejoin")]
     reload: bool,
     /// With --rejoin: how long after it has returned a write is committed. With 0s it waits for the disk. A longer time is
-    /// faster, but a fence then fails the job, which may miss that if it ignores its close. With --export the default is 5ms.
-    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s", default_value_if("export", "true", "5ms"))]
+    /// faster, but a fence then fails the job, which may miss that if it ignores its close. With --export it is always 0s.
+    #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, default_value = "0s")]
     confirm_within: Duration,
     /// It does nothing. A supervisor of 0.2.0 that was given it passes it to each node that it starts.
     #[arg(long = "lazy-names", hide = true)]
@@ -218,8 +218,9 @@ pub fn run(args: Args) -> Result<ExitCode> {
         allmend_env::critical_path::enable();
     }
     allmend_env::block_on(async {
-        // With no time at all, the rounds of confirming would leave none for the work that they wait for.
-        let care = Care { confirm_within: args.confirm_within, is_exported: args.export };
+        // Linux's SMB client could not be told of a lost write: it opens its files again, and ignores a failed close.
+        let confirm_within = if args.export { Duration::ZERO } else { args.confirm_within };
+        let care = Care { confirm_within, is_exported: args.export };
         let link = if args.rejoin { Some(Rc::new(Link::open(care).await?)) } else { None };
         match link.clone().zip(link.as_ref().and_then(|link| link.volume())) {
             Some((link, volume)) => args.succeed(link, volume).await,
