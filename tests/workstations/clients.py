@@ -289,7 +289,7 @@ class SmbLock:
     """The same over SMB. Samba's clients have no call for it, so this speaks just enough of [MS-SMB2] itself."""
 
     NEGOTIATE, SESSION_SETUP, TREE_CONNECT, CREATE, CLOSE, WRITE, LOCK = 0, 1, 3, 5, 6, 9, 10
-    GO_ON = 0xC0000016
+    GO_ON, PENDING = 0xC0000016, 0x103
 
     def __init__(self, path):
         self.line = socket.create_connection(("127.0.0.1", 445)).makefile("rwb")
@@ -321,8 +321,12 @@ class SmbLock:
         self.number += 1
         self.line.write(struct.pack(">I", len(header + body)) + header + body)
         self.line.flush()
-        reply = self.line.read(*struct.unpack(">I", self.line.read(4)))
-        status, self.tree, self.session = struct.unpack_from("<8xI24xIQ", reply)
+        status = self.PENDING
+        while status == self.PENDING:
+            reply = self.line.read(*struct.unpack(">I", self.line.read(4)))
+            status, tree, self.session = struct.unpack_from("<8xI24xIQ", reply)
+        if command == self.TREE_CONNECT:
+            self.tree = tree
         if status not in (0, self.GO_ON):
             raise RuntimeError(hex(status))
         return reply[64:]
