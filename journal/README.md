@@ -551,6 +551,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`rm` said `ENOSPC` while a node that had only read the files was paused](bugs/rm-said-enospc-beside-a-paused-reader.md)
 - [rmdir said ENOSPC on an empty volume](bugs/rmdir-said-enospc.md)
 - [Root of a user namespace had the wrong rights](bugs/root-of-a-container-had-the-wrong-rights.md)
+- [An SMB close confirmed a lost write](bugs/an-smb-close-confirmed-a-lost-write.md)
 - [An SMB client outlived its lock](bugs/an-smb-client-outlived-its-lock.md)
 - [Samba deleted a newer file](bugs/samba-deleted-a-newer-file.md)
 - [A cut that widened during a survey cost the larger side](bugs/second-cut-costs-the-larger-side-a-node.md)

@@ -218,7 +218,7 @@ impl Adapter {
         let must_hear = !is_flush && kind != Kind::Fill;
         if !succession.jobs.refuses(thread, must_hear)
             && !handle.is_some_and(|handle| succession.descriptor_refuses(handle, kind, thread))
-            && !(kind == Kind::Change && succession.serves_misled_client(thread))
+            && (kind != Kind::Change || !succession.serves_misled_client(thread))
         {
             return None;
         }
