@@ -176,6 +176,8 @@ pub enum Call {
     },
     /// A read of an overwritten file that showed several writes. Its answer is their stamps.
     Mixed(Via),
+    /// The verdict of a script that was played with this partner. It counts if neither node had been struck by its end.
+    VerifyWith(Promise, LifeId),
 }
 
 impl Call {
@@ -191,6 +193,7 @@ impl Call {
                 | Listed { .. }
                 | Chore(_)
                 | Verify(_)
+                | VerifyWith(..)
                 | Pass
                 | Count
                 | ReadFirst { .. }

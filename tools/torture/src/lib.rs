@@ -10,6 +10,7 @@
 pub mod calls;
 mod check;
 mod faults;
+mod figure;
 mod history;
 mod load;
 mod options;

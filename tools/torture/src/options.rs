@@ -29,7 +29,8 @@ pub struct Options {
     /// Calls a second, on all nodes together
     #[arg(long, default_value_t = 4000, value_parser = clap::value_parser!(u32).range(1..))]
     pub rate: u32,
-    /// Add readers of a large tree of assets, who make up whatever the other clients fall short of --rate
+    /// Add readers of a large tree of assets, who make up whatever the other clients fall short of --rate.
+    /// The run then fails if it misses that rate, or a promised time
     // It gains the rate: on the code of that day, 64 nodes went from 11,500 calls a second to 34,800, and to 40,006
     // with a cheaper checker. Off, since a few nodes reach the default rate alone. Turn it on for a high --rate.
     // See `journal/decisions/torture-checker.md`.

@@ -1,12 +1,14 @@
 //! The verdict: a line for each promise, with the number of observations behind it.
 //!
-//! A promise that was within reach and never observed fails the run, as a broken one does.
+//! A promise that was within reach and never observed fails the run, as a broken one does. A run that has missed
+//! a [`Figure`] never says that it passed, and fails if it was to show a rate.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::Serialize;
 
+use crate::figure::Figure;
 use crate::promise::Promise;
 use crate::timeline::{Answered, Micros, SECOND, Seconds, Timeline};
 
@@ -21,17 +23,39 @@ struct Tally {
     earliest: Vec<(Micros, String)>,
 }
 
+impl Tally {
+    fn of_breach(at: Micros, what: String) -> Self {
+        Self { kept: 0, broken: 1, earliest: vec![(at, what)] }
+    }
+
+    fn add(&mut self, more: Tally) {
+        self.kept += more.kept;
+        self.broken += more.broken;
+        self.earliest.extend(more.earliest);
+        self.earliest.sort();
+        self.earliest.truncate(EXPLAINED);
+    }
+
+    fn explain(&self, f: &mut fmt::Formatter<'_>, verdict: &str, text: &str) -> fmt::Result {
+        self.earliest.iter().try_for_each(|(at, what)| {
+            writeln!(f, "{verdict} at {}: {text}\n    {}\n", Seconds(*at), what.replace('\n', "\n    "))
+        })
+    }
+}
+
 /// What a run showed. Times are in microseconds.
 #[derive(Debug, Default, Serialize)]
 pub struct Report {
     seed: u64,
     load_time: Micros,
     answered: Answered,
+    due_rate: Option<u32>,
     faults: BTreeMap<String, u64>,
     node_failures: usize,
     out_of_reach: Vec<Promise>,
     abandoned: Option<String>,
     promises: BTreeMap<Promise, Tally>,
+    missed: BTreeMap<Figure, Tally>,
     pub(crate) calls: u64,
     pub(crate) undecided: Vec<String>,
     /// The histories that had no order until their overtaken `RENAME_NOREPLACE`s were taken as two lookups.
@@ -51,16 +75,26 @@ impl Report {
         for (_, fault) in &timeline.faults {
             *faults.entry(fault.clone()).or_default() += 1;
         }
-        Self {
+        let mut report = Self {
             seed: timeline.seed,
             load_time: timeline.load.1.saturating_sub(timeline.load.0),
             answered: timeline.answered,
+            due_rate: timeline.due_rate,
             faults,
             node_failures: timeline.lives.iter().filter(|life| life.crashed).count(),
             out_of_reach: timeline.out_of_reach.clone(),
             abandoned: timeline.abandoned.clone(),
             ..Self::default()
+        };
+        let reached = report.rate_of(report.answered.all);
+        if let Some(due) = report.due_rate.filter(|due| reached < u64::from(*due)) {
+            report.missed(Figure::Rate, timeline.load.1, format!("{reached} of {due}"));
         }
+        report
+    }
+
+    fn rate_of(&self, calls: u64) -> u64 {
+        calls * SECOND / self.load_time.max(1)
     }
 
     pub(crate) fn kept(&mut self, promise: Promise) {
@@ -68,20 +102,16 @@ impl Report {
     }
 
     pub(crate) fn broken(&mut self, promise: Promise, at: Micros, what: String) {
-        self.add(promise, Tally { kept: 0, broken: 1, earliest: vec![(at, what)] });
+        self.promises.entry(promise).or_default().add(Tally::of_breach(at, what));
     }
 
-    fn add(&mut self, promise: Promise, more: Tally) {
-        let tally = self.promises.entry(promise).or_default();
-        tally.kept += more.kept;
-        tally.broken += more.broken;
-        tally.earliest.extend(more.earliest);
-        tally.earliest.sort();
-        tally.earliest.truncate(EXPLAINED);
+    pub(crate) fn missed(&mut self, figure: Figure, at: Micros, what: String) {
+        self.missed.entry(figure).or_default().add(Tally::of_breach(at, what));
     }
 
     pub(crate) fn merge(&mut self, other: Report) {
-        other.promises.into_iter().for_each(|(promise, tally)| self.add(promise, tally));
+        other.promises.into_iter().for_each(|(it, tally)| self.promises.entry(it).or_default().add(tally));
+        other.missed.into_iter().for_each(|(it, tally)| self.missed.entry(it).or_default().add(tally));
         self.calls += other.calls;
         self.split_histories += other.split_histories;
         self.walks_into_felled_trees += other.walks_into_felled_trees;
@@ -101,6 +131,11 @@ impl Report {
         self.promises.iter().filter(|(_, tally)| tally.broken > 0).map(|(promise, _)| *promise).collect()
     }
 
+    #[cfg(test)]
+    pub(crate) fn missed_figures(&self) -> Vec<Figure> {
+        self.missed.keys().copied().collect()
+    }
+
     /// The promises that the chosen faults should have put to the test, and did not.
     fn unobserved(&self) -> usize {
         let due = Promise::ALL.iter().filter(|promise| !self.out_of_reach.contains(promise));
@@ -108,11 +143,13 @@ impl Report {
     }
 
     /// Whether the run ended, and every promise within its reach was observed and never broken.
+    /// A run that was to show a rate must have met every figure too.
     pub fn passed(&self) -> bool {
         self.violated().is_empty()
             && self.unobserved() == 0
             && self.undecided.is_empty()
             && self.abandoned.is_none()
+            && (self.missed.is_empty() || self.due_rate.is_none())
     }
 
     fn table(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -128,23 +165,17 @@ impl Report {
             };
             writeln!(f, "{verdict:<10} {:>12} {broken:>7}  {}", kept + broken, promise.text())?;
         }
+        for (figure, tally) in &self.missed {
+            writeln!(f, "{:<23} {:>7}  {}", "MISSED", tally.broken, figure.text())?;
+        }
         Ok(())
     }
 }
 
 impl fmt::Display for Report {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        for (promise, tally) in &self.promises {
-            for (at, what) in &tally.earliest {
-                writeln!(
-                    f,
-                    "BROKEN at {}: {}\n    {}\n",
-                    Seconds(*at),
-                    promise.text(),
-                    what.replace('\n', "\n    ")
-                )?;
-            }
-        }
+        self.promises.iter().try_for_each(|(promise, tally)| tally.explain(f, "BROKEN", promise.text()))?;
+        self.missed.iter().try_for_each(|(figure, tally)| tally.explain(f, "MISSED", figure.text()))?;
         for what in self.undecided.iter().take(EXPLAINED) {
             writeln!(f, "UNDECIDED, with too many possible orders: {what}\n")?;
         }
@@ -158,9 +189,8 @@ impl fmt::Display for Report {
             seconds(self.load_time),
             self.node_failures
         )?;
-        let rate = |calls: u64| calls * SECOND / self.load_time.max(1);
-        let Answered { all, topped_up } = self.answered;
-        writeln!(f, "{} calls a second were answered, {} of them to top up", rate(all), rate(topped_up))?;
+        let (rate, topped_up) = (self.rate_of(self.answered.all), self.rate_of(self.answered.topped_up));
+        writeln!(f, "{rate} calls a second were answered, {topped_up} of them to top up")?;
         writeln!(f, "faults: {}", if faults.is_empty() { "none".into() } else { faults.join(", ") })?;
         writeln!(
             f,
@@ -179,17 +209,22 @@ impl fmt::Display for Report {
             writeln!(f, "counted apart: {} walks {rule}", self.walks_into_felled_trees)?;
         }
         if self.split_histories > 0 {
-            let rule = "in which a RENAME_NOREPLACE that lost its source to another node could say EEXIST";
-            writeln!(f, "counted apart: {} histories {rule}", self.split_histories)?;
+            let rule = "in which a RENAME_NOREPLACE that lost its source to another node said EEXIST";
+            writeln!(f, "KNOWN ISSUE: {} histories {rule}", self.split_histories)?;
         }
         if let Some(why) = &self.abandoned {
             writeln!(f, "the run was abandoned: {why}")?;
         }
-        match (self.passed(), self.violated().len(), self.unobserved()) {
-            (true, ..) => write!(f, "PASSED with seed {}", self.seed),
-            (_, broken, unobserved) => {
-                write!(f, "FAILED with seed {}: {broken} promises broken, {unobserved} unobserved", self.seed)
-            }
-        }
+        let run = format!("with seed {}, at {rate} calls a second", self.seed);
+        let (broken, unobserved, missed) = (self.violated().len(), self.unobserved(), self.missed.len());
+        let verdict = match self.passed() {
+            true if missed == 0 && self.split_histories == 0 => return write!(f, "PASSED {run}"),
+            true => "FELL SHORT",
+            false => "FAILED",
+        };
+        write!(
+            f,
+            "{verdict} {run}: {broken} promises broken, {unobserved} unobserved, {missed} figures missed"
+        )
     }
 }

@@ -130,6 +130,9 @@ pub struct Timeline {
     pub load: (Micros, Micros),
     #[serde(default)]
     pub answered: Answered,
+    /// The calls a second that a run with `--top-up` must reach. Any other run's rate is only a ceiling.
+    #[serde(default)]
+    pub due_rate: Option<u32>,
     /// Why the run was cut short, if it was.
     pub abandoned: Option<String>,
 }

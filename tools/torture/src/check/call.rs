@@ -2,14 +2,15 @@
 //! wrote, or by succeeding on a node that has been fenced.
 
 use super::{RECOVERY_LIMIT, quote};
+use crate::figure::{BYSTANDER_TIME, Figure};
 use crate::history::{Answer, Call, Chore, Object, Op};
 use crate::load::DEAD_MOUNT_ERRNOS;
 use crate::promise::Promise;
 use crate::report::Report;
 use crate::timeline::{AFTERMATH, Condition, Micros, SECOND, Timeline};
 
-/// How long a call on files that the dead never touched may wait. It is below the three seconds that it takes
-/// to fence a silent node, so waiting for a recovery cannot pass.
+/// A longer wait on files that the dead never touched has not only missed its figure. It is below the three seconds
+/// that it takes to fence a silent node, so waiting for a recovery cannot pass.
 const BYSTANDER_LIMIT: Micros = 5 * SECOND / 2;
 
 /// Checks one call.
@@ -27,6 +28,12 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
     match op.call {
         _ if op.failed() => {}
         Call::Verify(promise) => judge(promise, !wrong),
+        Call::VerifyWith(promise, partner) => {
+            if !life.troubled_by(op.end) && !timeline.life(partner).troubled_by(op.end) {
+                judge(promise, !wrong);
+            }
+            return;
+        }
         Call::Read(_) => judge(Promise::NoUnwritten, !wrong),
         _ if wrong => judge(Promise::NoUnwritten, false),
         _ => {}
@@ -67,6 +74,9 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
     judge(Promise::NoHang, wait <= RECOVERY_LIMIT);
     if matches!(op.object, Object::Private(_)) && is_bystander(op, timeline) {
         judge(Promise::Bystanders, wait <= BYSTANDER_LIMIT);
+        if wait > BYSTANDER_TIME {
+            report.missed(Figure::BystanderTime, op.end, quote(op, timeline));
+        }
         report.longest_bystander_wait = report.longest_bystander_wait.max(wait);
     }
     report.longest_wait = report.longest_wait.max(wait);

@@ -22,13 +22,14 @@ use std::thread;
 
 use anyhow::Result;
 
+use crate::figure::COMMIT_TIME;
 use crate::history::{self, Object, Op, SHARDS};
 use crate::report::Report;
 use crate::timeline::{Micros, SECOND, Timeline};
 
 /// How long a recovery may take, and so how long a call may wait.
 pub const RECOVERY_LIMIT: Micros = 30 * SECOND;
-/// How long a change may stay uncommitted: the promised second, and room for a busy machine.
+/// The loss of an older change has not only missed its figure: no busy machine explains it.
 const COMMIT_LIMIT: Micros = 3 * SECOND;
 /// Each thread holds a shard in memory.
 const THREAD_LIMIT: usize = 32;
@@ -76,9 +77,19 @@ fn check_ops(ops: &[Op], timeline: &Timeline, report: &mut Report) {
 
 /// Whether a crash may undo this change, provided that no other node saw it.
 fn may_be_lost(op: &Op, timeline: &Timeline) -> bool {
+    age_at_crash(op, timeline).is_some_and(|age| age < COMMIT_LIMIT)
+}
+
+/// Whether it [may be lost](may_be_lost), but only by missing the promised time.
+fn is_overdue(op: &Op, timeline: &Timeline) -> bool {
+    age_at_crash(op, timeline).is_some_and(|age| (COMMIT_TIME..COMMIT_LIMIT).contains(&age))
+}
+
+/// How much time its node had to commit a change that nobody confirmed, if that node crashed.
+fn age_at_crash(op: &Op, timeline: &Timeline) -> Option<Micros> {
     let life = timeline.life(op.life);
-    let recent = |troubled| timeline.working_time(op.life, op.end, troubled) < COMMIT_LIMIT;
-    !op.confirmed && life.crashed && life.troubled.is_some_and(recent)
+    let troubled = life.troubled.filter(|_| life.crashed && !op.confirmed)?;
+    Some(timeline.working_time(op.life, op.end, troubled))
 }
 
 fn quote(op: &Op, timeline: &Timeline) -> String {

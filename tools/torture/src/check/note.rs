@@ -1,14 +1,14 @@
 //! Judges a file that was written once and never closed. Whether it may be lost depends only on how its
 //! writer ended, how long after, and whether another node had synced it.
 
-use super::{may_be_lost, quote};
+use super::{is_overdue, may_be_lost, quote};
+use crate::figure::Figure;
 use crate::history::{Answer, Call, Chore, NOTHING, Op};
 use crate::promise::Promise;
 use crate::report::Report;
 use crate::timeline::{Condition, Micros, SECOND, Timeline};
 
-/// How old a lost write may be when nothing else was wrong: the promised second, and half as much again for
-/// a node that waits for a processor.
+/// When nothing else was wrong, the loss of an older write has not only missed its figure.
 const CALM_COMMIT_LIMIT: Micros = 3 * SECOND / 2;
 
 /// Checks the calls on one note, sorted by starting time.
@@ -37,10 +37,15 @@ pub fn check(ops: &[Op], timeline: &Timeline, report: &mut Report) {
         let is_due = age >= SECOND && !(lost && excused);
         (if is_due { Promise::DurableInTime } else { Promise::Atomic }, excused)
     };
-    if lost && !may_be_lost {
+    let story = || {
         let lines = ops.iter().map(|op| quote(op, timeline)).chain(timeline.fate(write.life));
-        let story = Vec::from_iter(lines).join("\n");
-        report.broken(promise, read.end, format!("{:?} was lost\n{story}", write.object));
+        format!("{:?} was lost\n{}", write.object, Vec::from_iter(lines).join("\n"))
+    };
+    if lost && write.answer == Answer::Done && is_overdue(write, timeline) {
+        report.missed(Figure::CommitTime, read.end, story());
+    }
+    if lost && !may_be_lost {
+        report.broken(promise, read.end, story());
     } else {
         report.kept(promise);
     }

@@ -5,7 +5,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::model::State;
 use super::order::{self, Outcome};
-use super::{may_be_lost, quote};
+use super::{is_overdue, may_be_lost, quote};
+use crate::figure::Figure;
 use crate::history::{Answer, Call, MIXED, NOTHING, Object, Onto, Op, SHORT, Via};
 use crate::promise::Promise;
 use crate::report::Report;
@@ -30,7 +31,10 @@ pub fn check(all: &[Op], timeline: &Timeline, report: &mut Report) {
         return check(&Vec::from_iter(all.iter().map(replace)), timeline, report);
     }
     let culprit = match outcome {
-        Outcome::Explained => None,
+        Outcome::Explained => {
+            check_commit_time(&ordered, timeline, report);
+            None
+        }
         Outcome::Contradiction(index, _) | Outcome::Undecided(index) => Some(ordered[index]),
     };
     let mut past = Past::default();
@@ -45,6 +49,23 @@ pub fn check(all: &[Op], timeline: &Timeline, report: &mut Report) {
         }
         stakes.crash.into_iter().chain(stakes.coherence).for_each(|promise| report.kept(promise));
     }
+}
+
+/// Checks that a history which has an order also has one in which no overdue change is lost.
+fn check_commit_time(ops: &[&Op], timeline: &Timeline, report: &mut Report) {
+    let must_last = |op: &Op| op.changes() && !op.failed() && is_overdue(op, timeline);
+    if !ops.iter().any(|op| must_last(op)) {
+        return;
+    }
+    let firm =
+        Vec::from_iter(ops.iter().map(|&op| Op { confirmed: op.confirmed || must_last(op), ..op.clone() }));
+    let firm = Vec::from_iter(&firm);
+    let (index, what) = match order::search(&firm, timeline) {
+        Outcome::Explained => return,
+        Outcome::Contradiction(index, states) => (index, explain(ops[index], ops, &states, timeline)),
+        Outcome::Undecided(index) => (index, format!("undecided: {}", quote(ops[index], timeline))),
+    };
+    report.missed(Figure::CommitTime, ops[index].end, what);
 }
 
 /// The kernel refuses a `RENAME_NOREPLACE` by itself, after one lookup of each name (`do_renameat2`). So if another
@@ -119,7 +140,8 @@ fn bound_to_an_order<'a>(ops: &'a [Op], timeline: &Timeline) -> Vec<&'a Op> {
     let appends = Spans::of(ops, |call| matches!(call, Call::Append(_)));
     let in_place = |op: &Op| matches!(op.object, Object::Head(_) | Object::Tail(_));
     let bound = |op: &&Op| match (op.call, &op.answer) {
-        (Call::Chore(_) | Call::Verify(_) | Call::Mixed(_), _) | (_, Answer::Wrong(_)) => false,
+        (Call::Chore(_) | Call::Verify(_) | Call::VerifyWith(..) | Call::Mixed(_), _)
+        | (_, Answer::Wrong(_)) => false,
         // A refusal for lack of space changes nothing, unless the write was long enough to be split.
         (_, Answer::Failed(libc::ENOSPC)) => in_place(op),
         (call, Answer::Failed(_)) if call.mutates() => {

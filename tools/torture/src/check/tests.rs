@@ -1,6 +1,7 @@
 //! Hand-made histories: for each promise one that breaks it, and beside it the nearest that does not.
 
 use super::*;
+use crate::figure::Figure;
 use crate::history::Answer::{self, Done, Exists, Failed, Missing, Pieces, Value, Wrong};
 use crate::history::Call::{self, *};
 use crate::history::{Chore, MIXED, Object, Onto, Via};
@@ -82,6 +83,12 @@ impl Story {
     fn breaks(self, promise: Promise) {
         let report = self.report();
         assert_eq!(report.violated(), [promise], "{report}");
+    }
+
+    #[track_caller]
+    fn misses_only(self, figures: &[Figure]) {
+        let report = self.report();
+        assert!(report.violated().is_empty() && report.missed_figures() == figures, "{report}");
     }
 
     #[track_caller]
@@ -335,6 +342,47 @@ fn what_clients_and_the_rig_saw_for_themselves_reaches_the_verdict() {
         let mut story = on(WORD);
         story.timeline.remarks.push(Remark { promise, at: 0, wrong: Some("seen".into()) });
         story.breaks(promise);
+    }
+}
+
+#[test]
+fn times_are_held_to_the_promised_figures() {
+    let story = on(Object::Private(0)).crash(1, 100, 4000);
+    story.during(0, 200, 290, Chore(Chore::Create), Done).misses_only(&[]);
+    story.during(0, 200, 310, Chore(Chore::Create), Done).misses_only(&[Figure::BystanderTime]);
+    let note = on(Object::Note(5)).at(0, 0, Set(5), Done).at(1, 5000, GET, Value(0));
+    let name =
+        on(NAMES).at(0, 0, Create { name: 0, stamp: 5 }, Done).at(1, 5000, Lookup { name: 0 }, Missing);
+    for lost in [note, name] {
+        lost.crash(0, 900, 4000).misses_only(&[]);
+        lost.crash(0, 1100, 4000).misses_only(&[Figure::CommitTime]);
+    }
+}
+
+#[test]
+fn a_run_that_misses_a_figure_has_not_passed_and_fails_if_it_was_to_show_a_rate() {
+    let verdict = |due_rate, wait: u64| {
+        let mut story =
+            on(Object::Private(0)).crash(1, 0, 900).during(0, 0, wait, Chore(Chore::Create), Done);
+        let timeline = &mut story.timeline;
+        (timeline.load, timeline.answered.all, timeline.due_rate) = ((0, SECOND), 500, due_rate);
+        timeline.out_of_reach = Promise::ALL.into();
+        let report = story.report();
+        let text = report.to_string();
+        (report.passed(), text.lines().last().unwrap().split(" with seed").next().unwrap().to_owned())
+    };
+    assert_eq!(verdict(Some(500), 50), (true, "PASSED".into()));
+    assert_eq!(verdict(Some(501), 50), (false, "FAILED".into()));
+    assert_eq!(verdict(Some(500), 200), (false, "FAILED".into()));
+    assert_eq!(verdict(None, 200), (true, "FELL SHORT".into()));
+}
+
+#[test]
+fn a_scripts_wrong_answer_counts_though_a_node_dies_just_after_it() {
+    let story = on(Object::Chores(0)).at(0, 100, VerifyWith(SameTimes, LifeId(1)), Wrong("old".into()));
+    for node in [0, 1] {
+        story.crash(node, 110, 4000).breaks(SameTimes);
+        story.crash(node, 90, 4000).keeps(Recovered);
     }
 }
 

@@ -149,10 +149,7 @@ impl Client {
         via: Via,
         read: impl Fn() -> io::Result<Reading>,
     ) -> Step<Answer> {
-        // A read that races with a truncate on another node is allowed to ask for a second try.
-        let again =
-            |error: io::Error| if error.kind() == io::ErrorKind::Interrupted { read() } else { Err(error) };
-        let (reading, span) = self.timed(|| read().or_else(again));
+        let (reading, span) = self.timed(read);
         let answer = match reading {
             Ok(Reading::Whole(answer)) => answer,
             // The part that a dying mount returned must be as fresh as any other.

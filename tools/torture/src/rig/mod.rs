@@ -61,6 +61,7 @@ impl Rig {
             timeline: Timeline {
                 seed: options.seed,
                 out_of_reach: options.out_of_reach(),
+                due_rate: options.top_up.then_some(options.rate),
                 ..Timeline::default()
             },
             load,

@@ -1,7 +1,7 @@
 //! Short scripts that two nodes play on a file of their own, each for one promise of the fine print.
 //!
-//! Nothing overlaps but in a `race`, so the right answers are known. A crash would excuse a wrong one, so the verdict is recorded
-//! only once both nodes have proved, by an fsync, that they outlived it.
+//! Nothing overlaps but in a `race`, so the right answers are known. A crash would excuse a wrong one, so the verdict
+//! counts if both nodes prove, by an fsync, that they outlived it, or if no fault had struck either by its end.
 
 mod claims;
 mod flocks;
@@ -217,7 +217,12 @@ impl Client {
             Err(Halt::Wrong(what)) => Answer::Wrong(format!("in {path}\n{}: {what}", probe.story.join("\n"))),
             Err(Halt::Failed) => return Err(Stop),
         };
-        probe.sides.into_iter().try_for_each(|(client, dir)| client.chore(Chore::Sync, || dir.sync_all()))?;
+        let end = probe.sides[0].0.load.clock.now();
+        let sync = |(client, dir): (&mut Client, File)| client.chore(Chore::Sync, || dir.sync_all());
+        if probe.sides.into_iter().try_for_each(sync).is_err() {
+            self.record(self.chores, Call::VerifyWith(promise, partner.life), (end, end), answer)?;
+            return Err(Stop);
+        }
         self.record(self.chores, Call::Verify(promise), (start, start), answer)?;
         self.empty(&path)?;
         self.remove(&path, AtFlags::REMOVEDIR)
