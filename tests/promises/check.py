@@ -238,8 +238,10 @@ class Run:
         done = sh(ALLMEND, "fsck", URL, "--json", ok=False)
         self.event("fsck", code=done.returncode, report=done.stdout[:2000] + done.stderr[-300:])
         if not done.returncode and "--data" in sh(ALLMEND, "fsck", "--help").stdout:
-            done = self.tool("fsck", "--data")
-            self.scene.observe("D15", not done.returncode, "fsck --data finds damage", said=done.stdout[-1000:] + done.stderr[-300:])
+            done = self.tool("fsck", "--data", "--json")
+            found = json.loads(done.stdout)["found"]["described"] if done.stdout else []
+            is_ours = lambda it: it["problem"] == "bad_data" and "path" not in it and it["subject"]["inode"] in self.scene.flipped  # deleted, and not yet freed
+            self.scene.observe("D15", not done.returncode or bool(found) and all(map(is_ours, found)), "fsck --data finds damage", said=done.stdout[-1000:] + done.stderr[-300:])
 
     def play(self):
         first, self.generations = self.nodes[0], (opts.seconds + 150) // jobs.PERIOD
@@ -263,7 +265,9 @@ class Run:
         self.start_disk(), first.mount(), self.once(first, "audit", 7099), self.leave_and_check([first], self.scene.mend), first.mount()
         self.scene.tidy(), "chattr" in opts.jobs and self.once(first, "unprotect")
         removed = sh("find", first.path, "-mindepth", "1", "-delete", ok=False)
-        wait_for(30, lambda: os.statvfs(first.path).f_bfree >= free - 16)
+        has_returned = lambda: os.statvfs(first.path).f_bfree >= free - 16
+        if not wait_for(30, has_returned) and SCENE.rejoins and wait_for(60, has_returned):
+            self.scene.observe("A4", False, "known issue: a fresh mount frees nothing for a minute, for the sake of dead nodes that might rejoin")
         self.event("emptied", missing=free - os.statvfs(first.path).f_bfree, errors=removed.stderr[:300]), self.leave_and_check([first])
 
     def close(self):

@@ -113,7 +113,7 @@ class Heirs(InTurn, Rejoin):
 
 
 class Prompt(InTurn, Rejoin):
-    """A node that has just changed a file fails, and another reads the file. That may take twice as long as is promised. It needs a calm machine."""
+    """A node that has just changed a file fails, and another reads the file. It needs a calm machine."""
     loads, CASES = "frames", [("kill", 0.5), ("long-pause", 0.5), ("power-cut", 0.5), ("long-cut", 1)]
 
     def act(self, a, b, name, kind, seconds):
@@ -123,7 +123,7 @@ class Prompt(InTurn, Rejoin):
             if kind.endswith("cut"): a.cut(*["0.0.0.0/0"] * (kind == "power-cut") or [it.address for it in self.run.nodes if it is not a])
             if kind != "long-cut": os.kill(pid, signal.SIGKILL if kind == "kill" else signal.SIGSTOP)
             start, said = now(), job.ask("read_kept")
-            self.observe("F16", (took := now() - start) < 2 * seconds and said == "frame", "a node with `--rejoin` is not recovered promptly", fault=kind, seconds=took, said=said)
+            self.observe("F16", (took := now() - start) < seconds + self.ABOUT and said == "frame", "a node with `--rejoin` is not recovered promptly", fault=kind, seconds=took, said=said)
             a.cut(), kind in ("long-pause", "power-cut") and os.kill(pid, signal.SIGCONT), wait_for(45, lambda: len(self.mounts(a)) > count), job.kill()
 
 

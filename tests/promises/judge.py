@@ -7,7 +7,7 @@ import bisect, collections, errno, glob, itertools, json, math, os
 from errno import EEXIST, EINVAL, EISDIR, ENOENT, ENOTDIR, EPERM
 import jobs, successors
 
-LOSS, HANG, UNTOUCHED, NEVER = 2.0, 30, 2.5, math.inf
+LOSS, DYING, HANG, UNTOUCHED, RECOVERY, NEVER = 1, 1, 30, 0.1, 2.5, math.inf
 DEAD, SURE = {errno.ENOTCONN, errno.ECONNABORTED, errno.EIO}, {"save", "frame", "create", "O_SYNC", "bump"}  # a SURE change includes its close or sync
 CHANGES = SURE | set("truncate append pwrite store symlink noreplace exchange link mkdir rmdir unlink rename publish delete move set".split()) | {"direct read"}
 WAYS = dict(fresh="C1", audit="C1", read="C2", direct="C2", seek="C3", fstat="C3", stat="C3", sendfile="C4", splice="C4", aio="C4", io_uring="C4", mmap="C5")
@@ -22,7 +22,7 @@ class Broken(Exception):
 
 
 class Call:
-    __slots__ = "op obj t0 t1 err arg val job mount end firm confirmed failing last".split()
+    __slots__ = "op obj t0 t1 err arg val job mount end firm confirmed failing last asked".split()
     def __repr__(c): return f"{c.job}@{c.mount} {c.op}({c.obj}, {c.arg}) [{c.t0:.4f}, {c.t1:.4f}] = {errno.errorcode.get(c.err, 'killed') if c.err else str(c.val)[:160]}"
 
 
@@ -58,8 +58,13 @@ def fell_together(w, r):
     return w.err == errno.EIO and any(t.name == r.mount and t.mount == w.mount.split()[0] and w.t0 < t.at and t.start < w.t1 for t in takeovers)
 
 
+def went_on(w, r):
+    """Whether a change failed at a takeover of the reader's own node, after which the reader went on."""
+    return w.err == errno.EIO and any(t.mount == r.mount.split()[0] == w.mount.split()[0] and w.t0 < t.at and t.start < w.t1 and r.t0 < t.at < r.asked for t in takeovers)
+
+
 def witness(w, r):
-    if w and w.mount != r.mount and not fell_together(w, r) and w.t0 < r.t1 and not r.failing: w.firm = min(w.firm, max(w.end, r.t1))
+    if w and w.t0 < r.t1 and (w.mount != r.mount and not fell_together(w, r) and not r.failing or went_on(w, r)): w.firm = min(w.firm, max(w.end, r.t1))
 
 
 def register(changes, reads, first, promises, what):
@@ -308,7 +313,7 @@ def judge(directory):
                                      ("stays", "F3 D10", None, "a node does not exit"), ("stuck", "B7", None, "a client is stuck"), ("broken", "B7", None, "the round could not go on"),
                                      ("fsck", "B4 A5", lambda e: e["code"] == 0, "fsck is not clean"), ("emptied", "B4 A4", lambda e: e["missing"] <= 16 and not e["errors"], "space does not return")]:
         for e in events[what]: note(promises, ok and ok(e), kind, e)
-    objects = collections.defaultdict(list)
+    objects, bystanders, usual = collections.defaultdict(list), [], collections.defaultdict(float)
     for path in glob.glob(f"{directory}/calls/*"):
         (job, mount, _), client, calls, unconfirmed = os.path.basename(path).split("."), clients.get(os.path.basename(path)), [], []
         ended, own = exits[mount]["at"] if mount in exits else NEVER, [f for f in faults if mount in f["mounts"]]
@@ -321,15 +326,16 @@ def judge(directory):
             calls.append(c)
         if calls and calls[-1].t1 is None: calls[-1].t1, calls[-1].err = client["at"] if client else NEVER, -1
         if client and client["killed"] and client["killed"] < ended and not any(f["start"] < client["at"] and client["killed"] < f["at"] and f["kind"] in ("pause", "long-pause", "power-cut") for f in own):
-            note("F7", client["at"] - client["killed"] < 1.5, f"a killed {job} lives on for over a second", f"{client['at'] - client['killed']:.1f} s", client, *during(client["killed"], client["at"]))
+            note("F7", client["at"] - client["killed"] < DYING, f"a killed {job} lives on for over a second", f"{client['at'] - client['killed']:.1f} s", client, *during(client["killed"], client["at"]))
         replaced, opened = [t for t in takeovers if t.mount == mount], {}
+        asked = successors.last_asked(calls)
         if last := successors.fate(calls, replaced, LOSS): mount = last.name
         is_barred = rejoins and client and client["code"] == jobs.BARRED and calls[-1].t1 > struck.get(mount, NEVER)
         if client and not client["killed"] and not is_barred: note("F1" + " R4" * rejoins, False, f"a {job} ended by itself", client, *calls[-2:])
         if client and calls and any(t.at < calls[0].t0 for t in replaced): note("R5", client["killed"] or is_barred, "a job that began after a takeover is barred", client)
         for t in (t for t in replaced if calls and calls[0].t0 < t.at and t.start < calls[-1].t1 and (t is not last or is_barred)): fates[job][t is last] += 1
         for c in calls:
-            c.mount, dying = mount, c.t1 > struck.get(mount, NEVER)
+            c.mount, c.asked, dying = mount, asked, c.t1 > struck.get(mount, NEVER)
             if c.op == "open": opened[c.obj] = c.t0
             c.failing, c.end, c.firm = dying or any(f["start"] < c.t1 and c.t0 < f["at"] for f in own), c.t1, NEVER
             c.last = c.op in ("read", "fresh") and c.t0 < ended and abs(c.t1 - ended) < 0.2  # under way as its node ended
@@ -344,17 +350,23 @@ def judge(directory):
                 unconfirmed = [w for w in unconfirmed if not w.confirmed]
             answer = c.err <= 0 or c.err in jobs.ANSWERS and c.obj[:1].isdigit() and c.op != "list" or c.err == ENOENT and c.op in ("path", "remove", "enter", "reread")
             answer = answer or c.err == (errno.EDQUOT if is_limited else errno.ENOSPC) and c.op in ("begin", "fill")
-            answer = answer or successors.is_excused(c, replaced, c.op in CHANGES or c.op in ("prepare", "home", "inside", "O_CREAT", "remove", "copy", "expect") or c.op.startswith("meddle"), opened)
+            known = successors.known_error(c, replaced, c.op in CHANGES or c.op in ("prepare", "home", "inside", "O_CREAT", "remove", "copy", "expect") or c.op.startswith("meddle"), opened)
+            if known and not dying: note("R4", False, f"known issue: {known}, in a job that was not barred", c)
+            answer = answer or bool(known)
             if c.op in SPACE and not dying: note(SPACE[c.op], answer, f"full: {errno.errorcode.get(c.err)} from {c.op}", c)
             name, near = errno.errorcode.get(c.err), during(c.t0, c.t1, 1)
             if not dying:
                 note("F1" + " F8" * (job in ("names", "saver", "framer") or c.err == errno.EINTR) + " N1" * (job in ("names", "burster") and not answer) + " N4" * (job == "dweller"), answer, f"{name} from {c.op} in {job}", c, *near)
                 note("B7", c.t1 - c.t0 < HANG, f"a {c.op} in {job} took over {HANG} s", c, *near)
                 if job == "framer" and c.op in ("frame", "delete") and near and not c.failing and all(f["mounts"] and mount not in f["mounts"] for f in near):
-                    note("F9", c.t1 - c.t0 < UNTOUCHED, f"a call in a node's own directory waited over {UNTOUCHED} s for another node", c, *near)
+                    note("F9", c.t1 - c.t0 < RECOVERY, f"a call in a node's own directory waited over {RECOVERY} s for another node", c, *near)
+                    bystanders.append((c, near))
+                elif job == "framer" and not near: usual[c.op] = max(usual[c.op], c.t1 - c.t0 if not c.err else 0)
             else: note("F3", answer or c.err in DEAD or c.op == "getcwd" or c.err == errno.EFAULT and c.op in ("mmap", "store", "direct read"), f"{name} from {c.op} on a dying node", c)
             if c.t0 > ended + 1 and c.op not in ("mmap", "store", "close", "offset", "getcwd", "path"): note("F3 F5", c.err, f"a dead mount answers {c.op}", c)
             if c.t0 < ended or not c.err: objects["own" if c.obj.startswith("own") else c.obj].append(c)
+    for c, near in bystanders:  # each is several system calls, so it is compared with the slowest of its kind that met no fault
+        note("F19", c.t1 - c.t0 < usual[c.op] + UNTOUCHED, f"another node's fault added over {UNTOUCHED} s to a call in a node's own directory", c, f"at most {usual[c.op]:.3f} s otherwise", *near)
     for obj, calls in list(objects.items()):
         for r in (c for c in calls if c.op == "list" and not c.err):
             note("C14", sorted(n for n in r.val if n[0] == "s") == sorted(f"s{i}" for i in range(jobs.STATIC)), "a listing misses or repeats a name", r)

@@ -96,6 +96,7 @@ class Sums(Scene):
         sizes = {f"{top}/{k:03}": random.randrange(2 * BLOCK, random.choice([30000, 30000, 300000, 6 << 20])) for k in range(self.FILES)}
         self.must(writer, f"mkdir {top}"), self.must_say(writer, write_all, sizes), self.run.strike(end, writer)
         damaged = {path: self.damage(path, sizes[path]) for path in list(sizes)[1::2]}
+        self.flipped |= {os.stat(f"{writer.path}/{path}").st_ino for path in damaged}
         places = [[path, size, at] for path, size in sizes.items() for at in sorted({0, *(damaged.get(path, 0) + k * BLOCK for k in (-1, 0, 1))}) if 0 <= at < size]
         for path, at, way, said in self.must_say(reader, read_all, places):
             facts = dict(path=path, offset=at, damaged=damaged.get(path), written_by=WRITERS[int(path[-3:]) % len(WRITERS)], end=end)

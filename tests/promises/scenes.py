@@ -29,9 +29,11 @@ class Scene:
     rejoins = is_limited = False  # Whether mounts outlive their nodes, and whether `full` has a quota.
     faults_after_mkfs = []  # Those for which `mkfs` would refuse the disk.
     also = {}  # For a promise that the judge checks in any round, the promise that it stands for in this scene.
+    ABOUT = 0.1  # A time that is promised as "about" so many tenths of a second must stay below the next.
 
     def __init__(self, run, kinds):
         self.run, self.kinds, self.bad, self.slow = run, kinds, [], []
+        self.flipped = set()  # The inodes whose data it has damaged.
 
     def program(self, node):
         """Which build a node runs. The first node's makes the volume."""
@@ -455,7 +457,7 @@ class Upkeep(Scene):
             b.send(signal.SIGSTOP)
             start = now()
             os.fchmod(fd, 0o600)
-            self.observe("F10", (took := now() - start) < 1.5, "a silent reader holds up a chmod for twice as long as it may", seconds=took)
+            self.observe("F10", (took := now() - start) < 0.7 + self.ABOUT, "a silent reader holds up a chmod for longer than it may", seconds=took)
             os.close(fd)
             self.observe("O2", wait_for(10, lambda: next(s for s in self.run.slots() if s["slot"] == slot["slot"])["state"] != "active"), "`status` calls a silent node active")
             wait_for(45, lambda: next(s for s in self.run.slots() if s["slot"] == slot["slot"])["generation"] > slot["generation"])

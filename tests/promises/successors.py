@@ -29,13 +29,18 @@ def takeovers(events, faults, note):
     return found
 
 
+def last_asked(calls):
+    """When a client last asked whether it was barred, and was not."""
+    return max((c.t0 for c in calls if c.op == "barred" and not c.err), default=0)
+
+
 def fate(calls, takeovers, loss):
     """The first takeover after which a client was not seen to go on, if it was at work near one."""
-    asked = max((c.t0 for c in calls if c.op == "barred" and not c.err), default=0)
+    asked = last_asked(calls)
     return next((t for t in takeovers if calls and asked < t.at and calls[0].t0 < t.at and calls[-1].t1 > t.start - loss), None)
 
 
-def is_excused(c, takeovers, is_change, opened):
-    """The two errors that bar nobody: a change that was under way, and an old descriptor of a file that a barred job could store to."""
-    if c.err == errno.EIO and is_change and any(c.t0 < t.at and t.start < c.t1 for t in takeovers): return True
-    return c.err in (errno.ESTALE, errno.EFAULT) and c.obj.startswith(SHARED_WRITABLE) and any(opened.get(c.obj, c.t0) < t.at and t.start < c.t1 for t in takeovers)
+def known_error(c, takeovers, is_change, opened):
+    """Names the two known errors that bar nobody: a change that was under way, and an old descriptor of a file that a barred job could store to."""
+    if c.err == errno.EIO and is_change and any(c.t0 < t.at and t.start < c.t1 for t in takeovers): return "EIO from a change that was under way at a takeover"
+    if c.err in (errno.ESTALE, errno.EFAULT) and c.obj.startswith(SHARED_WRITABLE) and any(opened.get(c.obj, c.t0) < t.at and t.start < c.t1 for t in takeovers): return "a descriptor from before a takeover is stale"
