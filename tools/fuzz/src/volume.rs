@@ -79,15 +79,17 @@ pub(crate) fn repair(input: &[u8]) {
         };
         assert_agree(&checked.expect("the check runs"), &report);
         assert!(report.is_sound(), "{report}");
-        // No repair mends data. But a read may fail for that only if the check finds it too.
-        let has_bad_data = !specimen.check_data().await.expect("the check runs").is_clean();
+        // No repair mends data. But a read may fail for that only if the check finds it in that file.
+        let found = specimen.check_data().await.expect("the check runs").found.described;
+        let has_bad_data =
+            |file| found.iter().any(|it| it.problem == Problem::BadData && it.subject == Subject::from(file));
 
         let fs = specimen.mount().await.unwrap_or_else(|error| panic!("{error}\nafter: {report}"));
-        for error in exercise(&fs).await {
+        for (file, error) in exercise(&fs).await {
             // A repair may leave a file with the largest size, or with a malformed access control list.
             assert!(
                 matches!(error, Error::TooLarge | Error::Invalid)
-                    || has_bad_data && matches!(error, Error::BadSum { .. }),
+                    || file.is_some_and(has_bad_data) && matches!(error, Error::BadSum { .. }),
                 "{error}\nafter: {report}"
             );
         }

@@ -32,10 +32,10 @@ impl Process {
         self.read_cached(file, bytes).await
     }
 
-    /// `open_by_handle_at`, and a `pread` of `bytes`.
-    pub async fn read_by_handle(&self, nodeid: u64, bytes: Range<u64>) -> Result<Vec<u8>> {
+    /// `open_by_handle_at`, and a `pread` of `bytes`, whose result is the inner one.
+    pub async fn read_by_handle(&self, nodeid: u64, bytes: Range<u64>) -> Result<Result<Vec<u8>>> {
         let file = self.open_existing(self.find_by_handle(nodeid).await?, libc::O_RDONLY).await?;
-        self.read(&file, bytes.start, bytes.end.saturating_sub(bytes.start)).await
+        Ok(self.read(&file, bytes.start, bytes.end.saturating_sub(bytes.start)).await)
     }
 
     /// `open_by_handle_at`, and a `sync_file_range` of `bytes`.

@@ -1,6 +1,6 @@
 //! Many seeds on many threads, and the sum of what they did.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::ops::Range;
 use std::sync::Mutex;
@@ -121,6 +121,8 @@ pub struct Campaign {
     faults: BTreeMap<&'static str, u64>,
     disk_faults: BTreeMap<&'static str, u64>,
     reached: BTreeMap<&'static str, u64>,
+    /// The seeds that met each known issue.
+    known_issues: BTreeMap<&'static str, BTreeSet<u64>>,
 }
 
 impl Campaign {
@@ -172,6 +174,9 @@ impl Campaign {
         self.elapsed += run.elapsed;
         *self.sizes.entry(run.nodes.next_power_of_two()).or_default() += 1;
         self.failures.extend(run.failure.clone().map(|failure| (seed, failure)));
+        for issue in &run.known_issues {
+            self.known_issues.entry(issue).or_default().insert(seed);
+        }
         for (sums, counts) in [
             (&mut self.faults, &run.faults),
             (&mut self.disk_faults, &run.disk_faults),
@@ -196,10 +201,15 @@ impl fmt::Display for Campaign {
             self.sizes.iter().map(|(nodes, seeds)| format!("{seeds} with up to {nodes}")).collect();
         writeln!(f, "seeds by nodes: {}", sizes.join(", "))?;
         self.missed().iter().try_for_each(|path| writeln!(f, "never reached: {path}"))?;
+        for (issue, seeds) in &self.known_issues {
+            let first = Vec::from_iter(seeds.iter().take(3));
+            writeln!(f, "known issue, in {} seeds such as {first:?}: {issue}", seeds.len())?;
+        }
+        let known = BTreeSet::from_iter(self.known_issues.values().flatten()).len();
         let (seeds, calls, hours) = (self.seeds, self.calls, self.elapsed.as_secs_f64() / 3600.0);
         write!(
             f,
-            "{seeds} seeds, {calls} calls, {hours:.1} hours of virtual time, {} failed",
+            "{seeds} seeds, {calls} calls, {hours:.1} hours of virtual time, {known} met a known issue, {} failed",
             self.failures.len()
         )
     }

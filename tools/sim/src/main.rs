@@ -75,6 +75,7 @@ fn main() -> ExitCode {
                 log: Some(args.log),
             },
         );
+        run.known_issues.iter().for_each(|issue| println!("known issue: {issue}"));
         println!("seed {seed}, trace {:016x}: {}", run.trace, run.failure.as_deref().unwrap_or("passed"));
         return ExitCode::from(u8::from(run.failure.is_some()));
     }

@@ -66,6 +66,8 @@ pub struct Run {
     pub disk_faults: BTreeMap<&'static str, u64>,
     /// How often each rare path was taken.
     pub reached: BTreeMap<&'static str, u64>,
+    /// The known issues that it met, which do not fail it.
+    pub known_issues: Vec<&'static str>,
 }
 
 /// Runs one seed on this thread. The same seed and options always give the same run.
@@ -110,6 +112,11 @@ pub fn run(seed: u64, options: &Options) -> Run {
             ("lost answer", disk.lost_answers),
         ]),
         reached: sim.reached_counts(),
+        known_issues: sim
+            .reached_counts()
+            .into_keys()
+            .filter_map(|it| it.strip_prefix("known issue: "))
+            .collect(),
     };
     // What a panic left half done may panic again as it is dropped.
     _ = catch_unwind(AssertUnwindSafe(|| drop((farm, sim))));

@@ -76,18 +76,20 @@ async fn look_at(fs: &Fs, name: &Name) -> Result<Seen> {
     Ok(Seen { file: attr.file, size, links: attr.links, bytes, xattrs })
 }
 
-/// Reads every file, changes it in every way and then deletes it. Returns the errors that it met.
-pub async fn exercise(fs: &Fs) -> Vec<Error> {
-    let mut errors = Vec::new();
+/// Reads every file, changes it in every way and then deletes it. Returns the errors that it met, each with
+/// the file whose contents it was reading or changing, if any.
+pub async fn exercise(fs: &Fs) -> Vec<(Option<FileId>, Error)> {
+    let (mut errors, mut of_contents) = (Vec::new(), Vec::new());
     let names = names(fs, &mut errors).await;
     for name in &names {
-        errors.extend(look_at(fs, name).await.err());
+        let blame = |error| (Some(name.file), error);
+        of_contents.extend(look_at(fs, name).await.err().map(blame));
         errors.extend(fs.setxattr(name.file, b"trusted.mark", &[1; 1300], SetXattr::Either).await.err());
-        errors.extend(match name.kind {
-            FileKind::Directory => change_directory(fs, name).await.err(),
-            FileKind::Regular => change_file(fs, name.file).await.err(),
-            _ => None,
-        });
+        match name.kind {
+            FileKind::Directory => errors.extend(change_directory(fs, name).await.err()),
+            FileKind::Regular => of_contents.extend(change_file(fs, name.file).await.err().map(blame)),
+            _ => {}
+        }
     }
     for Name { dir, name, kind, .. } in names.iter().rev() {
         errors.extend(match kind {
@@ -97,7 +99,7 @@ pub async fn exercise(fs: &Fs) -> Vec<Error> {
     }
     errors.extend(fs.statfs().await.err());
     errors.extend(fs.sync().await.err());
-    errors
+    errors.into_iter().map(|error| (None, error)).chain(of_contents).collect()
 }
 
 async fn change_directory(fs: &Fs, Name { dir, name, file, .. }: &Name) -> Result<()> {

@@ -372,7 +372,7 @@ impl allmend_fuse::Kernel for Machine {
     }
 
     fn outlast_write_backs(&self, inode: NodeId, bytes: Range<u64>) -> LocalBoxFuture<'static, bool> {
-        let call = self.own_call(async move |own| match own.read_by_handle(inode.0, bytes).await {
+        let call = self.own_call(async move |own| match own.read_by_handle(inode.0, bytes).await? {
             // The node refuses its own read, which has waited by then.
             Err(Errno::ACCESS) => Ok(()),
             read => read.map(drop),

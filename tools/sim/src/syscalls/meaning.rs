@@ -51,10 +51,10 @@ impl End {
 }
 
 const OLD_PLACE: &str =
-    "not judged: the kernel took a path from an open directory to lead below the source of a rename";
-const TWO_MOMENTS: &str = "not judged: the kernel refused a rename while another node was changing names";
-const RACED_CREATE: &str = "not judged: a create was refused while another node was changing names";
-const NO_LEASE: &str = "excepted: a mapping or a splice went by the kernel of a node that had no lease";
+    "known issue: the kernel took a path from an open directory to lead below the source of a rename";
+const TWO_MOMENTS: &str = "known issue: the kernel refused a rename while another node was changing names";
+const RACED_CREATE: &str = "known issue: a create was refused while another node was changing names";
+const NO_LEASE: &str = "known issue: a mapping or a splice went by the kernel of a node that had no lease";
 
 const UNEXPLAINED: Fault = Fault::Wrong("the call may not end so");
 

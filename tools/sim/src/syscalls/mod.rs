@@ -36,10 +36,10 @@ use crate::model::{Ident, Kind, Outcome, Role};
 pub const FIRST_MODE: u32 = 0o777;
 
 const LATE_SIZE: &str =
-    "excepted: a mapping or a splice went by the kernel just after a change was abandoned";
+    "known issue: a mapping or a splice went by the kernel just after a change was abandoned";
 
 /// See `journal/bugs/new-owner-cannot-set-an-acl.md`.
-const DEAD_OWNER: &str = "excepted: a dead mount's kernel said EPERM to a change through a descriptor";
+const DEAD_OWNER: &str = "known issue: a dead mount's kernel said EPERM to a change through a descriptor";
 
 const SECTOR: u64 = 512;
 

@@ -16,8 +16,9 @@ use crate::model::rights::{self, Act};
 use crate::model::search::Tick;
 use crate::model::{Outcome, Role, file, names};
 
-const CHOWN_UNDER_WAY: &str = "excepted: a kernel refused a new owner while his chown had yet to return";
-const CHOWN_KILLED: &str = "excepted: a kernel refused a new owner while his killed chown was being finished";
+const CHOWN_UNDER_WAY: &str = "known issue: a kernel refused a new owner while his chown had yet to return";
+const CHOWN_KILLED: &str =
+    "known issue: a kernel refused a new owner while his killed chown was being finished";
 
 /// An event, with what matters here of the system call that it is a part of.
 pub struct Part {
