@@ -24,6 +24,12 @@ The last parent of a freed directory is known [as long as its attributes are](a-
 
 Each look at a removed directory reads `/proc`, and its attributes are not cached.
 
+## What is left
+
+A review found that the rename still says `EINVAL` if the directory is among the last two names that its thread has looked up, though in an earlier call: an `open` with `O_PATH` will do.
+The node cannot see where one call ends and the next begins, so it takes the directory for the rename's source. The call fails either way, and no fix was tried.
+`a_thread_that_has_just_looked_a_directory_up_cannot_move_its_parent_into_it_once_it_is_removed` is expected to fail.
+
 ## A false `ENOENT` for a private inode
 
 **How it showed.** In `--syscalls` seed 745 at `7b8921b5`, a rename of a directory said `ENOENT`, though another node had only replaced its source.

@@ -47,7 +47,7 @@ The relay had been preferred because a paused node holds up the unmount of a `fu
 ## Test
 
 `tests/exactness/syncing.rs`. There, `what_was_done_before_syncfs_survives_its_node_on_the_oldest_kernel` covers a mount that is not told.
-On such a mount, `umount_returns_only_when_the_last_changes_are_durable` hung in its `mkdir`, whose commit it holds. It now times both calls together there, and so no longer shows the unmount helper's own wait.
+On such a mount, `umount_returns_only_when_the_last_changes_are_durable` hung in its `mkdir`, whose commit it holds. It now times both calls together there, and `the_unmount_helper_waits_for_a_commit_by_itself` shows the helper's own wait.
 
 ## Cost
 

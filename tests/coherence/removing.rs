@@ -6,7 +6,7 @@ use std::os::fd::AsRawFd;
 use std::path::PathBuf;
 use std::thread;
 
-use crate::common::{Farm, unseen, wait_until};
+use crate::common::{Farm, in_parallel, unseen, wait_until};
 use rustix::fs::{self as sys, CWD, OFlags, RenameFlags, inotify};
 use rustix::io::Errno;
 
@@ -382,6 +382,41 @@ fn a_file_that_was_freed_under_a_descriptor_shows_what_another_node_made_of_it_b
         drop(held);
     });
     farm.finish();
+}
+
+#[test]
+fn what_a_job_holds_of_a_tree_that_another_node_removes_is_fresh_and_takes_no_new_name() {
+    let farm = Farm::new(2);
+    farm.shell("cd 0; mkdir -p outer/dir; cd outer; mkfifo fifo; touch file; ln -s nowhere link");
+    let path = OFlags::PATH | OFlags::NOFOLLOW;
+    let held =
+        [("fifo", OFlags::RDWR), ("link", path), ("dir", path), ("file", path)].map(|(name, flags)| {
+            sys::open(farm.path(0, "outer").join(name), flags | OFlags::CLOEXEC, 0.into()).unwrap()
+        });
+    farm.shell("cd 1/outer; printf pixels > file; chown -h 7000 *; touch -hd @1000 *; rm -r *");
+    await_sweep(&farm, 1);
+    let seen = held.each_ref().map(|place| sys::fstat(place).map(|it| (it.st_nlink, it.st_uid, it.st_mtime)));
+    assert_eq!(seen, [Ok((0, 7000, 1000)); 4]);
+    assert_eq!(sys::fstat(&held[3]).map(|it| it.st_size), Ok(6));
+    // This thread would meet the bug of the next test.
+    let rename = |_| sys::renameat(CWD, farm.path(0, "outer"), &held[2], "below");
+    assert_eq!(in_parallel(1, rename), [Err(Errno::NOENT)]);
+    assert_eq!(sys::mkdirat(&held[2], "below", 0o777.into()), Err(Errno::NOENT));
+    drop(held);
+    farm.finish();
+}
+
+#[test]
+fn a_thread_that_has_just_looked_a_directory_up_cannot_move_its_parent_into_it_once_it_is_removed() {
+    allmend_env::known_race("calls-went-by-a-removed-directorys-dentry", "the rename", || {
+        let farm = Farm::new(2);
+        farm.shell("mkdir -p 0/outer/inner");
+        let inner = sys::open(farm.path(0, "outer/inner"), OFlags::PATH, 0.into()).unwrap();
+        farm.shell("rmdir 1/outer/inner");
+        let outcome = sys::renameat(CWD, farm.path(0, "outer"), inner, "below");
+        farm.finish();
+        assert_eq!(outcome, Err(Errno::NOENT), "the rename");
+    });
 }
 
 #[test]

@@ -92,6 +92,28 @@ fn umount_returns_only_when_the_last_changes_are_durable() {
 }
 
 #[test]
+fn the_unmount_helper_waits_for_a_commit_by_itself() {
+    let farm = Farm::new(0);
+    let node = farm.spawn(0, |command| _ = command.arg("--oldest-kernel"));
+    node.wait_until_mounted();
+    fs::create_dir(node.path("shot")).unwrap();
+    node.set_failpoints("journal.commit.before_write hold\nfuse.confirm.begin hold");
+    let mut mkdir = Command::new("mkdir");
+    mkdir.arg(node.path("shot/frames"));
+    let mkdir = farm.start(mkdir);
+    node.wait_for_failpoint("fuse.confirm.begin");
+    // The `mkdir` keeps the mount busy, and `--fake` leaves out only the unmount itself.
+    let mut helper = Command::new("sh");
+    helper.args(["-c", include_str!("../../packaging/umount.fuse.allmend"), "helper"]);
+    helper.arg(node.root()).arg("--fake");
+    let helper = farm.start(helper);
+    assert_eq!(helper.wait_for_exit(Duration::from_secs(1)), None, "{}", helper.log());
+    node.clear_failpoints();
+    assert!(helper.wait().success() && mkdir.wait().success(), "{}", helper.log());
+    farm.finish();
+}
+
+#[test]
 fn a_fallocate_that_a_leaving_node_cuts_short_is_not_told_of_a_signal() {
     use rustix::fs::{FallocateFlags as How, fallocate};
     let farm = Farm::new(1);

@@ -273,7 +273,11 @@ fn bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_n
 /// Through each name on each node, threads store to a mapping, seek the end and move it about. No store is past the end.
 #[test]
 fn truncates_that_overlap_do_not_stall_a_mapping() {
-    allmend_env::known_race("fill-waits-for-a-truncate-that-waits-for-it", "", overlap_truncates);
+    allmend_env::known_race(
+        "fill-waits-for-a-truncate-that-waits-for-it",
+        "a call has stalled",
+        overlap_truncates,
+    );
 }
 
 fn overlap_truncates() {
@@ -304,7 +308,10 @@ fn overlap_truncates() {
             }
             longest
         });
-        assert!(longest.iter().all(|it| *it <= Duration::from_secs(8)), "at {places:?}: {longest:?}");
+        assert!(
+            longest.iter().all(|it| *it <= Duration::from_secs(8)),
+            "a call has stalled at {places:?}: {longest:?}"
+        );
         farm.finish();
     }
 }

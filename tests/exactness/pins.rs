@@ -204,6 +204,16 @@ fn no_pinned_page_is_lost_quietly_while_its_file_is_mapped_once_more() {
 }
 
 #[test]
+fn a_pinned_page_stays_while_its_file_is_mapped_once_more() {
+    allmend_env::known_bug("read-into-a-mapping-was-lost", "the read was lost", || {
+        let scene = read_into_mapping(|scene| drop(Mapping::new(&scene.here, PAGE, false)));
+        let outcome = (scene.mapping.try_sync().is_ok(), is_kept(&scene));
+        scene.finish();
+        assert_eq!(outcome, (true, true), "the read was lost");
+    });
+}
+
+#[test]
 fn a_store_that_another_node_has_read_survives_its_node() {
     let scene = Scene::new();
     assert_eq!(stored_byte(&scene.there), 1);

@@ -17,6 +17,9 @@ use crate::farm::{Farm, ms, pick, simulate};
 /// So many nodes share a processor.
 const NODES_PER_PROCESSOR: usize = 32;
 const RACK: usize = 64;
+/// A short rest gives a crowd less time to settle, and a long one more time to fence a healthy node.
+const SHORT_REST: Duration = Duration::from_secs(8);
+const LONG_REST: Duration = Duration::from_secs(10);
 
 fn setting(name: &str, default: u64) -> u64 {
     std::env::var(name).map_or(default, |value| value.parse().expect(name))
@@ -88,7 +91,11 @@ impl Crowd {
 
     /// Lets things calm down, and checks that just `count` nodes still have their places.
     async fn rest(&self, count: usize) {
-        sleep(ms(10_000)).await;
+        self.rest_for(LONG_REST, count).await;
+    }
+
+    async fn rest_for(&self, time: Duration, count: usize) {
+        sleep(time).await;
         assert_eq!(self.farm.members().len(), count, "a healthy node was fenced");
     }
 
@@ -97,10 +104,10 @@ impl Crowd {
     }
 }
 
-/// Starts all at once, and has `fault` befall a rack. Gives the time until that is recovered.
-async fn lose_a_rack(crowd: &Crowd, fault: fn(Host)) -> Duration {
+/// Starts all at once, and has `fault` befall a rack after a `rest`. Gives the time until that is recovered.
+async fn lose_a_rack(crowd: &Crowd, rest: Duration, fault: fn(Host)) -> Duration {
     assert!(crowd.start(0..crowd.nodes).await < ms(30_000));
-    crowd.rest(crowd.nodes).await;
+    crowd.rest_for(rest, crowd.nodes).await;
     crowd.last_rack().for_each(|index| fault(crowd.farm.host(index)));
     crowd.until("the rack is gone", || crowd.is_down_to(crowd.nodes - RACK)).await
 }
@@ -117,7 +124,7 @@ async fn black_out(crowd: &Crowd) -> u64 {
 fn a_thousand_start_at_once_lose_a_rack_and_come_back_from_a_blackout() {
     simulate(1, async || {
         let crowd = Crowd::new(1024, true, Faults::default()).await;
-        let took = lose_a_rack(&crowd, Host::pause).await;
+        let took = lose_a_rack(&crowd, SHORT_REST, Host::pause).await;
         assert!(took < ms(1000), "it took {took:?}");
         assert_eq!(black_out(&crowd).await, 0);
     });
@@ -128,7 +135,7 @@ fn so_do_nodes_that_cannot_rejoin_on_a_disk_whose_only_proof_is_a_reset() {
     simulate(1, async || {
         let faults = Faults { preempts_without_waiting: true, refuses_takeovers: true, ..Faults::default() };
         let crowd = Crowd::new(256, false, faults).await;
-        let took = lose_a_rack(&crowd, Host::power_off).await;
+        let took = lose_a_rack(&crowd, SHORT_REST, Host::power_off).await;
         assert!(took < ms(10_000), "it took {took:?}");
         let resets = black_out(&crowd).await;
         assert!(resets <= 32, "{resets} resets");
@@ -191,7 +198,7 @@ fn a_thousand_that_rejoin_lose_a_rack_and_get_it_back() {
 fn lose_a_rack_and_get_it_back(rejoins: bool, fault: fn(Host), bound: Duration) {
     simulate(1, async || {
         let crowd = Crowd::new(1024, rejoins, Faults::default()).await;
-        let took = lose_a_rack(&crowd, fault).await;
+        let took = lose_a_rack(&crowd, LONG_REST, fault).await;
         assert!(took < bound, "it took {took:?}");
         crowd.last_rack().for_each(|index| crowd.farm.host(index).kill());
         crowd.start(crowd.last_rack()).await;

@@ -247,12 +247,8 @@ impl KernelCache for Writing {
 
 #[test]
 fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_it() {
-    // Only a page stays buffered while another node has the file open.
-    let calls =
-        ["open", "truncate", "execute", "execute beside a write"].map(|call| (call, WriteAt::Within(0)));
-    for (call, at) in
-        calls.into_iter().chain(["open", "truncate", "execute"].map(|call| (call, WriteAt::Offset(0))))
-    {
+    let calls = ["open", "truncate", "execute", "execute beside a write"];
+    for (call, at) in calls.into_iter().flat_map(|it| [(it, WriteAt::Within(0)), (it, WriteAt::Offset(0))]) {
         story(async |rig, silent, other, dir| {
             let file = put_files(other, dir, ["program"]).await[0];
             let change = SetAttr { permissions: Some(0o755), ..SetAttr::default() };
@@ -284,7 +280,10 @@ fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_i
             sleep(Duration::from_secs(1)).await;
             rig.kill(other);
             silent.host.resume();
-            let found = silent.run(async move |fs| contents(fs, file).await).await;
+            // A write that is no page waits for a node that has its file open, and so outlasts the silent one.
+            let has_waited = is_raced && matches!(at, WriteAt::Offset(_));
+            let reader = if has_waited { &rig.mount().await } else { silent };
+            let found = reader.run(async move |fs| contents(fs, file).await).await;
             assert!(found == noise(2, BYTES), "a write from a second before the {call} is lost");
         });
     }

@@ -28,6 +28,13 @@ async fn take_back_a_commit(rig: &Rig, node: &Node, faults: Faults) -> Vec<u8> {
     snapshot
 }
 
+fn expect_only_heartbeats(rig: &Rig, node: &Node, snapshot: &[u8]) {
+    let cluster = node.fs().cluster().clone();
+    let heartbeat = cluster.superblock().heartbeat_offset(cluster.me().slot);
+    rig.disk.poke(heartbeat, &snapshot[heartbeat as usize..][..512]);
+    assert!(rig.disk.peek(0, snapshot.len()) == snapshot, "it has written");
+}
+
 #[test]
 fn a_node_writes_only_heartbeats_to_a_snapshot_that_has_its_last_heartbeat_but_not_its_last_commit() {
     on_volume(VOLUME_BYTES, async |rig| {
@@ -35,10 +42,7 @@ fn a_node_writes_only_heartbeats_to_a_snapshot_that_has_its_last_heartbeat_but_n
         let snapshot = take_back_a_commit(rig, &node, Faults::default()).await;
         sleep(Duration::from_secs(5)).await;
         assert_eq!(node.fs().cluster().why_stopped(), Some(Stopped::RolledBack));
-        let cluster = node.fs().cluster().clone();
-        let heartbeat = cluster.superblock().heartbeat_offset(cluster.me().slot);
-        rig.disk.poke(heartbeat, &snapshot[heartbeat as usize..][..512]);
-        assert!(rig.disk.peek(0, snapshot.len()) == snapshot, "it has written");
+        expect_only_heartbeats(rig, &node, &snapshot);
         rig.kill(&node);
     });
 }
@@ -51,12 +55,13 @@ fn if_its_journal_is_slow_to_read_it_beats_meanwhile_and_stops_afterwards() {
         let ring = cluster.superblock().journal_area(cluster.me().slot);
         let slow_ranges =
             vec![SlowRange { offset: ring.start, bytes: ring.end - ring.start, delay_ms: 2000 }];
-        take_back_a_commit(rig, &node, Faults { slow_ranges, ..Faults::default() }).await;
+        let snapshot = take_back_a_commit(rig, &node, Faults { slow_ranges, ..Faults::default() }).await;
         let beats = cluster.stats().heartbeats;
         sleep(Duration::from_secs(1)).await;
         assert!(cluster.stats().heartbeats > beats + 5);
         sleep(Duration::from_secs(5)).await;
         assert_eq!(cluster.why_stopped(), Some(Stopped::RolledBack));
+        expect_only_heartbeats(rig, &node, &snapshot);
         rig.kill(&node);
     });
 }
