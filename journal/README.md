@@ -533,6 +533,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A second link of an `O_TMPFILE` said `ENOENT`](bugs/a-second-link-of-an-unnamed-file-failed.md)
 - [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)
 - [A rename that failed detached the mounts in its target](bugs/a-failed-rename-detached-mounts.md)
+- [Renaming a directory to its own name said `ENOTEMPTY`](bugs/a-rename-to-its-own-name-said-enotempty.md)
 - [Two short cuts in a hot directory skipped checks](bugs/a-hot-directory-skipped-checks.md)
 - [A job kept a lent priority after its node was killed](bugs/a-loan-outlived-its-node.md)
 - [The kernel's timeout for requests ended a mount](bugs/a-request-timeout-ended-the-mount.md)

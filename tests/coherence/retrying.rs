@@ -42,9 +42,18 @@ fn a_path_may_begin_with_a_moved_directory() {
 /// The two paths of a rename can lead to different inodes of one directory, and the other way round in its second try.
 #[test]
 fn a_directory_is_renamed_to_its_own_name_whichever_inode_of_its_parent_each_path_finds() {
+    rename_to_its_own_name("mkdir -p 1/old/dir/inner");
+}
+
+#[test]
+fn a_directory_that_is_not_empty_is_renamed_to_its_own_name_too() {
+    rename_to_its_own_name("mkdir -p 1/old/dir/inner/frames");
+}
+
+fn rename_to_its_own_name(set_up: &str) {
     let farm = Farm::new(2);
     let node = farm.node(1);
-    farm.shell("mkdir -p 1/old/dir/inner");
+    farm.shell(set_up);
     let enter = |dir: &File, name| rustix::fs::openat(dir, name, OFlags::PATH, 0.into()).unwrap();
     let mut first = enter(&File::open(farm.path(1, "old")).unwrap(), "dir");
     let mut second = with_immovable_entry(&farm, |new| enter(new, "dir"));

@@ -275,7 +275,7 @@ impl Adapter {
     ) -> bool {
         failpoint("fuse.lookup.found").await;
         choice.is_private = self.retries.wants_private(request, name) && {
-            let refusal = self.expect_removable(&self.sender(request), parent.file.id, dir).await.err();
+            let refusal = self.expect_removable(request, parent.file.id, dir).await.err();
             // One that has been removed already does not stay.
             let refusal = refusal.filter(|error| !matches!(error, Error::Stale | Error::NotFound)).map(errno);
             self.retries.note_refusal(request, name, refusal);
@@ -338,11 +338,13 @@ impl Adapter {
         }
     }
 
-    /// Fails unless `sender` could take the directory `victim` out of `dir`. A private inode costs a directory its dentry, and
+    /// Fails unless the caller could take the directory `victim` out of `dir`. A private inode costs a directory its dentry, and
     /// with that its path and whatever is mounted in it. So none is given for one that is going to stay.
-    async fn expect_removable(&self, sender: &Sender<'_>, dir: FileId, victim: FileId) -> Result<(), Error> {
+    async fn expect_removable(&self, request: &Request, dir: FileId, victim: FileId) -> Result<(), Error> {
+        let sender = &self.sender(request);
         self.fs.permissions(dir).await?.check_removal(sender, &self.fs.permissions(victim).await?)?;
-        self.fs.is_empty(victim).await?.then_some(()).ok_or(Error::NotEmpty)
+        let can_go = self.retries.is_onto_own_name(request) || self.fs.is_empty(victim).await?;
+        can_go.then_some(()).ok_or(Error::NotEmpty)
     }
 
     async fn find(

@@ -15,6 +15,7 @@
 //! A removal or a rename is sent back if it would have the kernel mark a living directory dead (see
 //! `Adapter::doomed`). Its second try finds a *private* inode under that name, which may as well be dead. But if that
 //! directory could not be removed, it keeps its inode. Should it be displaced too, the call fails as it would have at that lookup.
+//! A rename onto its own name removes nothing, so its directory need not be empty.
 //!
 //! A create is sent back if it meets a symbolic link, a FIFO or a stranger's file in a sticky directory, which the kernel
 //! must follow, open or judge by itself. If the name is empty again by then, its second try finds that *obstacle* all the
@@ -85,6 +86,8 @@ struct Target {
     name: Bytes,
     /// The names like it that the first try has used for something else.
     spared: Vec<Name>,
+    /// Whether the first try was a rename of this very name.
+    is_source: bool,
     /// The last lookup, if no walk can go on from what it found.
     dead_end: Option<Name>,
     /// Why the directory that was last found under such a name could not be removed.
@@ -114,12 +117,23 @@ impl Retries {
             && self.threads.borrow()[&request.header.thread].target.as_ref().is_some_and(is_for)
     }
 
+    /// Notes that the call which has just been sent back was to rename its target to the name that it has.
+    pub fn note_own_name(&self, request: &Request) {
+        self.with_target(request, |target| target.is_source = true);
+    }
+
+    /// Whether that has been noted.
+    pub fn is_onto_own_name(&self, request: &Request) -> bool {
+        self.with_target(request, |target| target.is_source && request.header.thread != 0) == Some(true)
+    }
+
+    fn with_target<T>(&self, request: &Request, look: impl FnOnce(&mut Target) -> T) -> Option<T> {
+        self.threads.borrow_mut().get_mut(&request.header.thread)?.target.as_mut().map(look)
+    }
+
     /// Notes what would keep the sender of `request` from removing the directory that it has found under `name`.
     pub fn note_refusal(&self, request: &Request, name: &Name, refusal: Option<Errno>) {
-        let mut threads = self.threads.borrow_mut();
-        if let Some(target) = threads.get_mut(&request.header.thread).and_then(|it| it.target.as_mut()) {
-            target.refusal = refusal.map(|refusal| (name.clone(), refusal));
-        }
+        self.with_target(request, |target| target.refusal = refusal.map(|refusal| (name.clone(), refusal)));
     }
 
     /// What has been noted so.
@@ -167,7 +181,8 @@ impl Retries {
     /// Sends back a call that was about to remove or replace `target`, and that has used `others` on its way.
     pub fn send_back(&self, request: &Request, target: &Name, others: impl Iterator<Item = Name>) -> Errno {
         let spared = others.filter(|other| other.1 == target.1 && other != target).collect();
-        let target = Some(Target { name: target.1.clone(), spared, dead_end: None, refusal: None });
+        let target =
+            Some(Target { name: target.1.clone(), spared, is_source: false, dead_end: None, refusal: None });
         let retry = Retry::new(target, None);
         self.threads.borrow_mut().insert(request.header.thread, retry);
         Errno::STALE
