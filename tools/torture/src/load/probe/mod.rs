@@ -200,7 +200,10 @@ impl Client {
 
     /// Plays one of the scripts with `partner`, in a new directory.
     pub fn probe(&mut self, partner: &mut Client, repertoire: Repertoire, mapper: Option<&Mapper>) -> Step {
-        let scripts = repertoire.scripts();
+        // Those that have had no turn go first, since a starved run draws too few to leave that to chance.
+        let verified = self.load.verified.lock().unwrap().clone();
+        let new = Vec::from_iter(repertoire.scripts().iter().copied().filter(|it| !verified.contains(&it.0)));
+        let scripts = if new.is_empty() { repertoire.scripts() } else { &new };
         let (promise, script) = scripts[self.rng.random_range(0..scripts.len())];
         let path = format!("notes/{}/probe.{}", self.node, self.load.stamp());
         self.mkdir(&path)?;
