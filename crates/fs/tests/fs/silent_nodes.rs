@@ -282,6 +282,7 @@ fn a_write_to_a_program_becomes_durable_while_its_node_asks_a_silent_one_about_i
             silent.host.resume();
             // A write that is no page waits for a node that has its file open, and so outlasts the silent one.
             let has_waited = is_raced && matches!(at, WriteAt::Offset(_));
+            has_waited.then(|| rig.kill(silent));
             let reader = if has_waited { &rig.mount().await } else { silent };
             let found = reader.run(async move |fs| contents(fs, file).await).await;
             assert!(found == noise(2, BYTES), "a write from a second before the {call} is lost");
