@@ -37,7 +37,7 @@ fn a_tree_is_limited_shown_and_set_free_again() {
         "USED   LIMIT   FILES  LIMIT  FULL  DIRECTORY\n1 MiB  10 MiB  2      5      40%   /shows/fjord\n"
     );
     let expected = json!([{
-        "path": "/shows/fjord", "state": "active",
+        "number": 1, "path": "/shows/fjord", "state": "active",
         "bytes": MIB + 8192, "bytes_limit": 10 * MIB, "files": 2, "files_limit": 5, "estimated": false,
     }]);
     assert_eq!(
