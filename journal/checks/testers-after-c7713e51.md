@@ -45,7 +45,7 @@ One unlock still says `EIO` after another node has died with the file mapped.
 A tester read the older tests that the fixes for barred jobs had changed. Three are a little weaker. "Execute beside a write" is played only with a page, since no other write stays buffered there.
 The crowds rest for 10 s again, which also lets them settle longer. The simulated kernel forgives `EACCES` from the whole of the node's own read, and the real one only from the read itself.
 
-These changes have had no second reader:
+These changes had no second reader then. [Most have had one since](tests-made-strict-again.md):
 
 - `umount_returns_only_when_the_last_changes_are_durable`, which no longer tests the unmount helper's own wait;
 - `read_from_another_mount.py killed`, whose `fsync` failed in 3 of 10 runs or more since a lost copy is now reported. It allows one `EIO`, only if the node has logged that loss, and still demands the later write;
