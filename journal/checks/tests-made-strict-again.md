@@ -44,6 +44,14 @@ These changed between `f300ff80` and `dff180a9`. The others of that span only be
 | `a_lost_read_is_reported_though_much_else_…` | A guard in place of a known race. It is played only with its new pause of a second. |
 | `promtool_accepts_the_metrics_…`, `freeze_a_volume_with_damaged_data` | As strict. No older frozen volume has changed. |
 
+Of later changes, up to `49e7e455`, only the lines that replaced older ones were read.
+
+| Test | Verdict |
+|---|---|
+| An SMB client's unflushed write; the simulator's storms | Stricter. With `--rejoin`, a storm still excuses a node that was on the smaller side of however short a cut. |
+| A sync beside a dead mapper, in `torture` and the simulator | **Weaker, by decision:** it may say `EIO`, in place of confirming lost stores. `torture` allows that only after the partner's crash, but counts it as kept. |
+| Two new tests of stores to space that was set aside, in `thin_and_full.rs` | Removed again. Why was not looked into. |
+
 ## Checkers that excused
 
 | Checker | Now |
@@ -70,7 +78,7 @@ Of 30,000 from 12000000, on the nodes of `4438d1de`, 17 failed. Of 10,000 from 1
 | 12001218 | An asynchronous read found an old end on a paused and fenced node. | It sent no request. The real node holds such a read up (`tests/coherence/silent_kernel.rs`), and the model does not. |
 | 12014080 | A load got `SIGBUS` 3 µs after a read had seen the longer file. | The extender's node had died. [Known, and open](../bugs/killed-extension-is-announced-late.md). |
 | 12012919; later 12006829 | A rename between like names said `ESTALE`. | The first was sent back twice, first before its own request. The second was not traced. Open. |
-| Later 12009313 | A walk said a false `EACCES`, after the disk had been away for 2.3 s. | The kernel discarded the reply to its check of a directory, and went by other attributes. Open. |
+| Later 12009313 | A walk said a false `EACCES`, after the disk had been away for 2.3 s. | The kernel refused by itself, just after discarding a directory's attributes. Every mode that it had been told allowed the walk, so the model may be at fault. Open. |
 
 ## Older failures that have no explanation
 
