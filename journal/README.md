@@ -151,6 +151,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [changed tests, with caches](checks/changed-tests-with-caches.md): a second reading of the changed tests, attempts on the responders, copies and absences, and why small writes look slower.
 - [whole-runs-with-caches](checks/whole-runs-with-caches.md): what failed in each run of all tests, and why.
 - [a new user](checks/a-new-user-at-da52e03c.md): the first steps, the example, the package, old volumes and the reproducers of earlier bugs on 0.2.0, and why many links of one file became slow.
+- [The hour of faults, on `f300ff80` with one fix](checks/the-hour-after-f300ff80.md)
 - [What the fixes since `c7713e51` cost](checks/cost-of-the-fixes.md), and [what testers found in them](checks/testers-after-c7713e51.md)
 - [Loosened tests, made strict again](checks/tests-made-strict-again.md)
 - [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.

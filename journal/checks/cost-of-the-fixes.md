@@ -20,6 +20,13 @@ Release builds of `c7713e51` and of a later commit took turns, three times each,
 | `dd bs=4k`, MB/s | 66; 79; 68 | 12; 13; 17 |
 | `dd bs=1M`, MB/s | 1,150; 1,211; 1,087 | 478; 536; 533 |
 
+| | `c7713e51` | `0bf808b5` |
+|---|---|---|
+| `farm`, operations a second | 50,505; 55,590; 58,050 | 57,340; 50,460; 56,895 |
+| `stream`, MiB/s written | 2,067; 1,854; 1,980 | 1,689; 1,376; 1,577 |
+| A death: the longest wait on a healthy node, ms | 464; 520; 668 | 3,180; 6,120; 1,230 |
+| The same for untouched files | 186; 265; 250 | 3,180; 6,120; 749 |
+
     allmend measure --rejoin --case farm -- --warm-up 3s -d 6s
     allmend measure --rejoin --nodes 8 --case stream -- --warm-up 2s -d 4s
     allmend measure --rejoin --fault kill --every 8 --down 3 -- --rate 40000 --warm-up 8s -d 8s
@@ -29,4 +36,6 @@ Release builds of `c7713e51` and of a later commit took turns, three times each,
 At `f35b03b7`, a death costs a quarter of a second more for files that the dead node had only cached. That has not been traced to a commit.
 
 **The fixes between `f35b03b7` and `2e3eefdc` halve the rate of `farm`,** to less than the promised 40,000. The run with a death asks for that rate, so much of its waits is probably a backlog. It was not repeated at a lower rate.
-Neither is traced. The nodes take 28 of the 32 cores, mostly in their main threads. Suspects are the scans of `/proc` for holders, the looks at writers' calls, the sweeps that ask every node, and the checks for overflow.
+The cause was [the search for holders of removed files](../bugs/searches-for-holders-starved-the-farm.md), which `0bf808b5` mends.
+
+At `0bf808b5`, the two longest waits came before the death: the cold nodes had fallen behind in the warm-up. Neither that nor the stream's cost is traced.

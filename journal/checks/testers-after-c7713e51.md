@@ -10,9 +10,17 @@ Each tester was a model, had Linux 6.18, and wrote none of the code. Each bug ha
 | The fixes up to `8e6a5521` | Barred jobs, SMB, overlays, the trash, scrub | 8 | 6 |
 | Up to `f35b03b7` | Futexes, quotas for mappings, reloads, unmounting | 5 | 5 |
 | Up to `708331cc` | Writes of many segments, overflows, the tools beside silent nodes | 2 | 1 |
+| `f300ff80` | A record of calls under partitions and reloads, against the promises | 2 | 1 |
+| `f300ff80` | Linux 6.1 and 6.12, the package, the kernel's NFS and SMB clients, LIO | 8 | 2; the others were not compared |
+| `f300ff80` | The fixes since `708331cc`, and the trash and quotas on a full volume | 6, one of them also above | 4 |
+| Up to `4438d1de` | Clocks in the trash, quotas for holes, appends, finished changes | 4 | 4 |
 
-The record had 613,286 calls and 9,046 shell jobs, under 420 random faults. No confirmed data was lost, no read was stale, and `fsck` was clean. Eight of its nine finds took an aimed fault.
+The record on `38eab440` had 613,286 calls and 9,046 shell jobs, under 420 random faults. No confirmed data was lost, no read was stale, and `fsck` was clean. Eight of its nine finds took an aimed fault.
 Of the 322 promises, 55 held, 15 held in part, 14 broke and 238 were not reached. An earlier record, of `c7713e51` itself, had 171 that held, 14 that broke and 137 that it did not reach.
+
+The record on `f300ff80` had 1.04 million calls under 441 faults, and lost no confirmed data. 60 promises held, 20 held in part, 8 broke and 234 were not reached.
+One of its twelve runs, with nodes of both releases, had a torn append on an old node and 14 sizes or reads in mid-record. Killed jobs lingered for up to 9.7 s during faults. Neither is traced.
+`scripts/test-under-systemd` passed on `f300ff80`, with a package made by hand.
 
 ## 2,000 faults under shell jobs
 
