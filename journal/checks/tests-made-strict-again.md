@@ -78,7 +78,7 @@ Of 30,000 from 12000000, on the nodes of `4438d1de`, 17 failed. Of 10,000 from 1
 | 12001218 | An asynchronous read found an old end on a paused and fenced node. | It sent no request. The real node holds such a read up (`tests/coherence/silent_kernel.rs`), and the model does not. |
 | 12014080 | A load got `SIGBUS` 3 µs after a read had seen the longer file. | The extender's node had died. [Known, and open](../bugs/killed-extension-is-announced-late.md). |
 | 12012919; later 12006829 | A rename between like names said `ESTALE`. | The first was sent back twice, first before its own request. The second was not traced. Open. |
-| Later 12009313 | A walk said a false `EACCES`, after the disk had been away for 2.3 s. | The kernel refused by itself, just after discarding a directory's attributes. Every mode that it had been told allowed the walk, so the model may be at fault. Open. |
+| Later 12009313 | A walk said a false `EACCES`, after the disk had been away for 2.3 s. | The kernel had forgotten a directory, made its inode anew, and discarded the attributes of both the lookup and the check. So it presumably judged by a blank mode. Open. |
 
 ## Older failures that have no explanation
 
