@@ -43,11 +43,6 @@ On `2e3eefdc`, 212 cases had ended when the run was cut off for time. Controls w
 | 15 | No verdict: the programs in C, for which their runner crashes before it starts them. |
 | 2 | No verdict: a link in an overlay, which now says `EXDEV`, and `killed_job_hangs`, which was not traced. |
 
-## Still open from these
-
-After a takeover or an upgrade, `pwritev` in equal pieces through an older descriptor tore 70% of another node's reads. By reading, `placing.rs` never clears `may_be_in_a_call` for such calls.
-One unlock still says `EIO` after another node has died with the file mapped.
-
 ## Second readings
 
 A tester read the older tests that the fixes for barred jobs had changed. Three are a little weaker. "Execute beside a write" is played only with a page, since no other write stays buffered there.
@@ -64,5 +59,13 @@ These changes had no second reader then. [Most have had one since](tests-made-st
 
 ## Not tried
 
-No tester has tried the fixes after `708331cc`, among them those of partitions and of shared directories, nor those of late writes.
-Nobody has run the final code on real LIO or Linux 7.3. Also untried are Linux 6.1 and 6.12 under load, NFS with the kernel's client, and the whole of a package's installation.
+Late writes with refused resets, delayed links, the RPM, and `fs.fuse.max_pages_limit`. No fix since `f300ff80` has run on real LIO or on Linux 7.3.
+Since `6c2263db`, nobody has run the 18 minutes, the ten minutes with `--rejoin` on 64 nodes, the whole of `tests/promises`, or `scripts/soak`.
+
+## Owed by the fixes since `f300ff80`
+
+- **Tests that were never seen to fail without their fix:** NFS 4.2, the package's upgrade script, the node ids of many links, the witness that has gone, the holes of an overdrawn file, the sentinel's registrations, a blip of medium errors, `a_successor_serves_before…`, and those of changes that a successor finishes.
+- No test asserts any longer that an `smbd` without locks is cut off. The test that did timed out once, for an unknown cause.
+- The six tests that [the second reader](tests-made-strict-again.md) made strict again have had no further reader. Nor have the new arguments that no fix is possible, for names, locks on directories, `sync`, and four limits of arrays.
+- [A fix for `linkat` beside `unlink`](../bugs/link-misses-a-file-that-has-a-name.md) worked, and was undone in `dff180a9` for its 45 ms. Speed is no reason, so it should come back.
+- An unlock's `EIO` after another node had died with the file mapped did not show again. By reading, `is_redirected` keeps its answer across a `dup2`.
