@@ -175,6 +175,17 @@ impl Fs {
     /// the names that lead to it, are durable. Fails if a write was lost since the last sync, however
     /// often it has said so: any close may be that of a copy of the descriptor, whose outcome nobody looks at.
     pub async fn flush(&self, handle: &Handle) -> Result<()> {
+        self.flush_since(handle, &handle.failures_seen).await
+    }
+
+    /// A [`Fs::flush`] for a change that is about to be made, to be awaited after it. It fails only for what is lost from now
+    /// on, and uses up no report.
+    pub fn confirmation<'a>(&'a self, handle: &'a Handle) -> impl Future<Output = Result<()>> + 'a {
+        let failures = Cell::new(handle.open.as_ref().map_or(0, |open| open.failures.borrow().0));
+        async move { self.flush_since(handle, &failures).await }
+    }
+
+    async fn flush_since(&self, handle: &Handle, failures_seen: &Cell<u32>) -> Result<()> {
         if planted(Bug::CloseWithoutCommit) {
             return Ok(());
         }
@@ -185,7 +196,7 @@ impl Fs {
         let Some(open) = &handle.open else { return Ok(()) };
         let (count, reason) = &*open.failures.borrow();
         match reason {
-            Some(reason) if handle.failures_seen.get() != *count => Err(reason.clone()),
+            Some(reason) if failures_seen.get() != *count => Err(reason.clone()),
             _ => written,
         }
     }

@@ -18,8 +18,11 @@ fn every_close_reports_a_lost_write_until_a_sync_has() {
 
         let calls = node.run(async move |fs| {
             let (handle, _) = fs.open(file).await.unwrap();
+            let confirmation = fs.confirmation(&handle);
             fs.write(&handle, WriteAt::Offset(0), b"new").await.unwrap();
             fs.flush(&handle).await.expect_err("the sector is bad");
+            confirmation.await.expect_err("its own write is lost");
+            fs.confirmation(&handle).await.expect("a later write is not charged with that");
             fs.flush(&handle).await.expect_err("the first close may have been a child's");
             fs.fsync(&handle).await.expect_err("and so may the second");
             fs.fsync(&handle).await.unwrap();

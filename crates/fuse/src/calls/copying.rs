@@ -50,9 +50,10 @@ impl Adapter {
         let _unstable = inode.size.allocating();
         inode.attributes.rights.outlast_storing().await;
         let (sender, mut copied) = (self.sender(request), 0);
+        let confirmation = self.fs.confirmation(&target.handle);
         let outcome = self.copy_steps(inode, [&source, &target], &copy, (&sender, thread), &mut copied).await;
         if self.confirms_everything() {
-            self.fs.sync_own(&target.handle).await.map_err(errno)?;
+            confirmation.await.map_err(errno)?;
         }
         if self.interrupts.is_unwanted(request) {
             return Err(Errno::INTR);

@@ -241,11 +241,13 @@ impl Adapter {
             let first_page = offset - offset % self.cache.kernel.page_bytes();
             Box::pin(self.cache.clear_strays(file, first_page, thread)).await;
         }
+        let confirmation = self.fs.confirmation(&open.handle);
         let may_be_append = self.put(inode, &open, &write, found, &sender).await?;
         open.rereads.written.note(offset, size.into(), by);
         failpoint("fuse.write.before_reply").await;
-        if has(libc::O_DSYNC)
-            || self.confirms_everything()
+        if self.confirms_everything() && !has(libc::O_DSYNC) {
+            confirmation.await.map_err(errno)?;
+        } else if has(libc::O_DSYNC)
             || self.is_redirected(&open, thread)
             || self.is_closed_unheard(&open, &write, has(libc::O_DIRECT)).await
         {
