@@ -201,6 +201,9 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [The searches for holders of removed files starved a farm on one machine](bugs/searches-for-holders-starved-the-farm.md)
+- [A confirmed write used up the report of an earlier loss](bugs/a-confirmed-write-used-up-the-report-of-a-loss.md)
+- [A bad sector in the place of the table's copy kept spares from being taken](bugs/an-unused-sector-kept-spares-from-being-taken.md)
+- [A user who listened at another address stopped root's mount](bugs/a-listener-at-another-address-stopped-a-mount.md)
 - [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bugs/a-rename-between-two-links-can-be-refused.md)
 - [A dead mount calls file handles stale](bugs/a-dead-mount-calls-handles-stale.md)

@@ -14,6 +14,7 @@ Each tester was a model, had Linux 6.18, and wrote none of the code. Each bug ha
 | `f300ff80` | Linux 6.1 and 6.12, the package, the kernel's NFS and SMB clients, LIO | 8 | 2; the others were not compared |
 | `f300ff80` | The fixes since `708331cc`, and the trash and quotas on a full volume | 6, one of them also above | 4 |
 | Up to `4438d1de` | Clocks in the trash, quotas for holes, appends, finished changes | 4 | 4 |
+| Up to `dff180a9` | Sums through 164 kills, the table's copy, confirmed writes, moves | 3 | 3 |
 
 The record on `38eab440` had 613,286 calls and 9,046 shell jobs, under 420 random faults. No confirmed data was lost, no read was stale, and `fsck` was clean. Eight of its nine finds took an aimed fault.
 Of the 322 promises, 55 held, 15 held in part, 14 broke and 238 were not reached. An earlier record, of `c7713e51` itself, had 171 that held, 14 that broke and 137 that it did not reach.
@@ -59,7 +60,7 @@ These changes had no second reader then. [Most have had one since](tests-made-st
 
 ## Not tried
 
-Late writes with refused resets, delayed links, the RPM, and `fs.fuse.max_pages_limit`. No fix since `f300ff80` has run on real LIO or on Linux 7.3.
+The fixes after `dff180a9`, the changed surveys, late writes with refused resets, delayed links, the RPM, and `fs.fuse.max_pages_limit`. No fix since `f300ff80` has run on real LIO or on Linux 7.3.
 Since `6c2263db`, nobody has run the 18 minutes, the ten minutes with `--rejoin` on 64 nodes, the whole of `tests/promises`, or `scripts/soak`.
 
 ## Owed by the fixes since `f300ff80`

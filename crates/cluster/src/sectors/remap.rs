@@ -286,6 +286,14 @@ impl RemappedDisk {
         self.write_both_tables().await
     }
 
+    /// It tries in any case, since the feature may be about to become active.
+    async fn update_copy_if_it_counts(&self) -> Result<()> {
+        match self.update_copy().await {
+            Err(Error::Medium(_)) if !self.has_copy() => Ok(()),
+            updated => updated,
+        }
+    }
+
     async fn update_copy(&self) -> Result<()> {
         self.shared.copy.update(&self.disk, async || Ok(self.read_table().await?.0)).await
     }
@@ -358,7 +366,7 @@ impl RemappedDisk {
             // A change that only seemed to miscompare is made twice, which wastes spares and does no harm.
             let Some(taken) = self.edit(|table| table.spares_taken += sectors).await? else { break };
             // No entry is made that the copy could not take.
-            self.update_copy().await?;
+            self.update_copy_if_it_counts().await?;
             let remap = Remap { bad, sectors, spare: taken.spares_taken - sectors };
             let place = self.shared.spares_offset + remap.spare * SECTOR;
             match self.disk.write(place, data.clone()).await {
@@ -374,7 +382,7 @@ impl RemappedDisk {
             };
             let Some(RemapTable { spares_taken, .. }) = self.edit(list).await? else { break };
             failpoint("cluster.remap.before_view").await;
-            let copied = self.update_copy().await;
+            let copied = self.update_copy_if_it_counts().await;
             if let Some(cluster) = &self.shared.cluster {
                 cluster.advance_view().await.map_err(|_| Error::Fenced)?;
             }

@@ -102,3 +102,18 @@ fn the_feature_copies_what_an_older_release_has_entered() {
         assert_eq!(read_by_the_copy(rig, file).await, b"new");
     });
 }
+
+#[test]
+fn without_the_feature_a_bad_sector_in_the_copys_place_keeps_no_spare_from_being_taken() {
+    on_volume(256 * MIB, async |rig| {
+        set_features(rig, Features::default());
+        let node = rig.mount().await;
+        let file = node.run(async |fs| put(fs, fs.root(), "frame", &noise(1, 4096)).await.unwrap()).await;
+        let data = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == noise(1, 512)).unwrap();
+        let bad = |offset| BadRange { offset, bytes: 512, reads: false, writes: true };
+        let bad_ranges = vec![bad(data), bad(superblock(rig).remap_copy_offset())];
+        rig.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+        node.run(async move |fs| save(fs, file, &noise(2, 4096)).await).await;
+        assert!(rig.mount().await.run(async move |fs| contents(fs, file).await).await == noise(2, 4096));
+    });
+}
