@@ -502,6 +502,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A change of a shared directory starved while nodes kept dying](bugs/a-writer-starved-among-dying-readers.md)
 - [A firewall's refusal passed for a death](bugs/a-firewalls-refusal-passed-for-a-death.md)
 - [A dead reader left a creator's row in the lock table](bugs/a-dead-reader-left-a-creators-row.md)
+- [Fencers that came milliseconds apart each reset the disk](bugs/fencers-in-a-row-each-reset-the-disk.md)
 - [A survey assumed that its judge, its members and its links stay the same](bugs/a-survey-assumed-that-nothing-changes.md)
 - [A wait for `flock` or `fcntl` starved](bugs/lock-waiter-starves.md)
 - [A long `RWF_APPEND` overwrote appends, and `RWF_NOAPPEND` appended](bugs/long-append-by-flag-overwrote-itself.md)

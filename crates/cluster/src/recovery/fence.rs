@@ -165,11 +165,14 @@ async fn await_fencer(me: &Registrant, node: NodeId, fencers: Fencers) -> Result
 /// Returns once no write of `node` can land any more. Its key is gone.
 ///
 /// One reset proves every fence whose key had gone before it. So where many wait for one, a single fencer sends it, and
-/// records the fences of the others.
+/// records the fences of the others. Suspects count among those, since nodes that die together are found dead milliseconds apart.
 async fn prove_by_reset(me: &Registrant, node: NodeId) -> Result<()> {
     let mut others = unrecorded_but_for(me, node).await?;
-    if !others.is_empty() {
-        if await_anothers_reset(me, node, others.len()).await? {
+    let roster = me.views.roster();
+    let suspects = roster.members().filter(|(other, state)| *other != node && state.is_suspected());
+    let rivals = others.len().max(suspects.count());
+    if rivals > 0 {
+        if await_anothers_reset(me, node, rivals).await? {
             reached("another node's reset proved a fence");
             return Ok(());
         }
