@@ -21,6 +21,8 @@ The guess had been that a leaver closes its port too early. It closes it only on
 | A refusal is not held against a node that is leaving, and nobody counts as suspected who has gone | 25.0 s | 445 | 14 |
 | A leaver also petitions for up to 5 s, and the clerk stays for as long while views keep coming | 2.1 s | 50 | 0 |
 
+That zero was one seed's luck: five of six others had one to three suspicions, for heartbeats that stood still in the rush. So a crowd that leaves now counts as unrest, like one that joins.
+
 ## Test
 
 `a_thousand_leave_at_once_and_none_is_suspected_for_it`, in `cluster/tests/simulated/crowds.rs`. The runs on real processes were not repeated, and the one that never ended is not explained.

@@ -2,7 +2,7 @@
 //!
 //! Each change of the view is work for every node, which delays heartbeats. So on busy machines one wrong suspicion causes
 //! the next. Here that loop gets its brake. A member is slower to suspect, to survey and to fence when it sees nodes clear
-//! themselves, surveys find no cut, a crowd join, or many heartbeats say that they are late. The dead do none of that, so
+//! themselves, surveys find no cut, a crowd join or leave, or many heartbeats say that they are late. The dead do none of that, so
 //! deaths add nothing. Nothing here bears on safety.
 
 use std::cell::{Cell, RefCell};
@@ -24,7 +24,7 @@ use crate::liveness::terms::{lateness_of, patience_for};
 const CALM_MAX: f64 = 2.0;
 const STRETCH_MAX: f64 = 16.0;
 
-/// So many nodes that join count as one that was wrongly suspected. A crowd that mounts is about to be an overload.
+/// So many nodes that join or begin to leave count as one that was wrongly suspected. Such a crowd is about to be an overload.
 const JOINS: f64 = 32.0;
 
 /// Overload is when several of so many neighbouring slots are late enough to call for timeouts that are so much longer.
@@ -61,9 +61,10 @@ impl Unrest {
         let mut counted = self.counted.borrow_mut();
         counted.retain(|_, at| at.elapsed() < HALF_LIFE * 2);
         let mut alarms = 0.0;
-        for (node, _) in roster.members().filter(|(_, state)| state.is_trusted()) {
+        for (node, state) in roster.members().filter(|(_, state)| state.is_trusted()) {
             match before.state(node) {
                 Some(State::Absent) => alarms += 1.0 / JOINS,
+                Some(State::Active) if state == State::Leaving => alarms += 1.0 / JOINS,
                 Some(state) if state.is_suspected() && !counted.contains_key(&node) => {
                     counted.insert(node, now());
                     alarms += 1.0;
