@@ -22,6 +22,7 @@ The guess had been that a leaver closes its port too early. It closes it only on
 | A leaver also petitions for up to 5 s, and the clerk stays for as long while views keep coming | 2.1 s | 50 | 0 |
 
 That zero was one seed's luck: five of six others had one to three suspicions, for heartbeats that stood still in the rush. So a crowd that leaves now counts as unrest, like one that joins.
+That left two seeds of eight. Their suspects had freed their slots, and were waiting for the view to say so. While any node is leaving, an accuser now reads the slot first.
 
 ## Test
 
