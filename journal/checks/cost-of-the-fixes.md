@@ -27,6 +27,13 @@ Release builds of `c7713e51` and of a later commit took turns, three times each,
 | A death: the longest wait on a healthy node, ms | 464; 520; 668 | 3,180; 6,120; 1,230 |
 | The same for untouched files | 186; 265; 250 | 3,180; 6,120; 749 |
 
+| | `c7713e51` | `af4a1b37` |
+|---|---|---|
+| `farm`, operations a second | 49,269; 61,024; 63,703 | 56,176; 58,811; 57,498 |
+| `stream`, MiB/s written | 2,180; 2,217; 2,262 | 1,332; 1,428; 1,298 |
+| A death: the longest wait on a healthy node, ms | 825; 528; 504 | 1,090; 1,040; 1,110 |
+| The same for untouched files | 293; 176; 88 | 496; 445; 657 |
+
     allmend measure --rejoin --case farm -- --warm-up 3s -d 6s
     allmend measure --rejoin --nodes 8 --case stream -- --warm-up 2s -d 4s
     allmend measure --rejoin --fault kill --every 8 --down 3 -- --rate 40000 --warm-up 8s -d 8s
@@ -39,3 +46,4 @@ At `f35b03b7`, a death costs a quarter of a second more for files that the dead 
 The cause was [the search for holders of removed files](../bugs/searches-for-holders-starved-the-farm.md), which `0bf808b5` mends.
 
 At `0bf808b5`, the two longest waits came before the death: the cold nodes had fallen behind in the warm-up. Neither that nor the stream's cost is traced.
+`af4a1b37` also confirms every write. Its runs had no such backlog.
