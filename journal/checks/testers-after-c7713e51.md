@@ -61,7 +61,7 @@ These changes had no second reader then. [Most have had one since](tests-made-st
 ## Not tried
 
 The fixes after `dff180a9`, the changed surveys, late writes with refused resets, delayed links, the RPM, and `fs.fuse.max_pages_limit`. No fix since `f300ff80` has run on real LIO or on Linux 7.3.
-Since `6c2263db`, nobody has run the 18 minutes, the ten minutes with `--rejoin` on 64 nodes, the whole of `tests/promises`, or `scripts/soak`.
+Since `6c2263db`, nobody has run the 18 minutes, the whole of `tests/promises`, or `scripts/soak`.
 
 ## Owed by the fixes since `f300ff80`
 

@@ -16,6 +16,11 @@ That is not traced. Every other promise that the run tried was kept: nothing was
 
 The rate is a sixth of that on `6c2263db`, which had all 32 cores. Fewer cores may not explain all of that.
 
+## Ten minutes with `--rejoin`, on `af4a1b37`
+
+`torture --rejoin --quotas --trash --nodes 64 --duration 10m --seed 20270108` passed for the first time, in its one run, on an otherwise idle machine. It made 749 kills, 725 pauses, 735 cuts, 352 splits and 352 upgrades, and restored the work of 27 jobs.
+0.4% of the renders that met a fault failed. Most jobs with mappings still do, and the limit of 1% does not count them.
+
 ## One failure among the tests
 
 `while_a_node_leaves_no_seek_finds_the_size_that_hides_the_end` failed once, on `dff180a9`: the node gave up leaving after 25 s. The test keeps its seekers on the last core, at the lowest priority, and a campaign of the simulator in another scheduling group had that core too.
