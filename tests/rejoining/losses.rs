@@ -418,7 +418,9 @@ say(f'keys: {{keys}}')"
         );
         survivor.wait_for_log("at half");
         let victim = rig.job(&format!("{LMDB}; add(b'first'); pause('committed')"));
-        rig.set_failpoints("fuse.write_mapped.before_write hold");
+        // A write-back that has begun and is held would stop the victim at its next store to that page.
+        rig.set_failpoints("fuse.stores.before_round hold");
+        rig.node(0).wait_for_failpoint("fuse.stores.before_round");
         victim.go("half");
         victim.wait_for_log("at committed");
         rig.node(0).kill();

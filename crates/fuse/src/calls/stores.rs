@@ -10,7 +10,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, pause_for, sleep, spawn, timeout};
+use allmend_env::{Instant, failpoint, pause_for, sleep, spawn, timeout};
 use allmend_format::quota::QuotaId;
 use futures::future::{LocalBoxFuture, join_all};
 use futures::stream::FuturesUnordered;
@@ -98,6 +98,7 @@ impl Adapter {
         let (mut saves, mut sending) = (FuturesUnordered::new(), None);
         loop {
             beside(&mut saves, sleep(PAUSE)).await;
+            beside(&mut saves, failpoint("fuse.stores.before_round")).await;
             self.look_for_lost_copies();
             if self.handles.mappers().is_empty() {
                 self.cache.kernel.expect_no_dirty_pages();
