@@ -332,6 +332,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A store broke its own program's write lease](bugs/a-store-broke-its-own-lease.md)
 - [Closes of a mapped file stalled its node](bugs/closes-of-a-mapped-file-stalled-the-node.md)
 - [Idle mappings hid a lost copy](bugs/idle-mappings-crowded-out-the-witnesses.md)
+- [Large and asynchronous copies lost their witnesses](bugs/large-and-asynchronous-copies-lost-their-witnesses.md)
 - [A check found no room to replay](bugs/a-check-found-no-room-to-replay.md)
 - [A check went by a mode without its ACL](bugs/a-check-went-by-a-mode-without-its-acl.md)
 - [A `chown` gave up telling another node while the disk stalled](bugs/a-chown-gave-up-in-a-long-stall.md)

@@ -14,7 +14,7 @@ If it has any, it looks at every sleeping thread after that drop (`callers/copie
 
 So is an `O_DIRECT` read that stands in a busy ring of the file's last reader, even one that has ended.
 
-It still misses AIO, a ring's registered files, and threads that are running or that it may not trace. To hand the pipes to the successor would cover those, and was not built.
+AIO and a ring's registered files [came later](large-and-asynchronous-copies-lost-their-witnesses.md). It still misses threads that are running or that it may not trace. To hand the pipes to the successor would cover those, and was not built.
 
 ## Test
 

@@ -29,14 +29,14 @@ But a pin makes its page dirty, so a write-back comes before every such drop. Th
 ## What is left
 
 - The bytes are not saved, and the mapping shows the old ones.
-- A copy goes unnoticed if it pins over 32 MiB at once, or outlasts the file's last mapper. So does one that the look misses, if it outlasts 32 MiB of later write-backs or [an upgrade](../bugs/a-copy-was-lost-across-an-upgrade.md), and one into a page that the node could not reach in 3 s.
+- A copy goes unnoticed if copies are aimed at [over 256 MiB](../bugs/large-and-asynchronous-copies-lost-their-witnesses.md), or outlasts the file's last mapper. So does one that the look misses, if it outlasts 32 MiB of later write-backs or [an upgrade](../bugs/a-copy-was-lost-across-an-upgrade.md), and one into a page that the node could not reach in 3 s.
 - Before Linux 6.16 a page can go before its write-back has arrived, and then has no witness. No such kernel was tried.
 
 ## Cost
 
 The first write-back of a page waits for a call of the node's own, which takes up to 64 pages. That call opens the file, which `inotify` shows. So [a file with a write lease gets no witness](../bugs/a-store-broke-its-own-lease.md).
 Eight such calls run at a time. Without that bound, 400 mapped files once took a busy node to 259 threads.
-Each confirmation and unlock of a mapped file compares its witnesses, up to 32 MiB, and so does the node every 0.3 s. They take up to 96 MiB of memory and 3,100 descriptors.
+Each confirmation and unlock of a mapped file compares its witnesses, up to 32 MiB, and so does the node every 0.3 s. They take up to 96 MiB of memory and 3,100 descriptors, and [more](../bugs/large-and-asynchronous-copies-lost-their-witnesses.md#cost) while a copy may be under way.
 Past 32 MiB, each 16 MiB of write-backs cost a read in `/proc` for each of the machine's threads. A file's first fill for stores takes one more lock. An `fsync` of a file that may be open elsewhere asks a keeper, and waits for the nodes that have that lock, even silent ones. No times were measured.
 
 ## Test

@@ -10,6 +10,7 @@
 
 #![allow(unsafe_code, reason = "starting processes and mapping files")]
 
+mod aio;
 mod farm;
 pub mod hangs;
 mod mapping;
@@ -19,6 +20,7 @@ mod process;
 
 use std::time::{Duration, Instant};
 
+pub use aio::ControlBlock;
 pub use farm::{Farm, Outcome, Setup, allmend, use_release};
 pub use mapping::Mapping;
 pub use node::Node;

@@ -3,11 +3,12 @@
 //! The read comes from a third node's mount, which is another file system to the kernel and to the node with the mapping.
 
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
+use std::os::unix::fs::{FileExt, OpenOptionsExt};
 
 use super::foreign::hold;
 use super::rig::{PAGE, read_write};
-use crate::common::{Farm, Mapping};
+use crate::common::{ControlBlock, Farm, Mapping};
 
 /// One page that node 0 has mapped and stored to, and that node 1 has open.
 struct Scene {
@@ -127,6 +128,48 @@ fn a_lost_read_is_reported_though_much_else_is_written_back_meanwhile() {
         std::thread::sleep(std::time::Duration::from_secs(1));
     });
     assert!(scene.mapping.try_sync().is_err(), "it is confirmed");
+}
+
+#[test]
+fn a_lost_read_is_reported_though_its_buffer_is_large() {
+    const PAGES: usize = 13_000;
+    let farm = Farm::new(2);
+    fs::write(farm.path(1, "source"), "pixels").unwrap();
+    File::create(farm.path(0, "target")).unwrap().set_len((PAGES * PAGE) as u64).unwrap();
+    let (source, target) = (File::open(farm.path(1, "source")).unwrap(), read_write(&farm.path(0, "target")));
+    let mapping = Mapping::new(&target, PAGES * PAGE, true);
+    // SAFETY: the mapping outlives the call.
+    #[allow(unsafe_code)]
+    let read = || unsafe { libc::pread(source.as_raw_fd(), mapping.address().cast(), PAGES * PAGE, 0) };
+    let length = hold(&farm.node(1), "fuse.read.direct", read, || {
+        drop(Mapping::new(&target, PAGE, false));
+        (1..PAGES).for_each(|page| mapping.set(page * PAGE, 1));
+        mapping.sync();
+    });
+    assert_eq!(
+        (length, mapping.try_sync().is_ok()),
+        (6, mapping.get(0) == b'p'),
+        "the sync has not told the truth"
+    );
+    drop((mapping, source, target));
+    farm.finish();
+}
+
+#[test]
+fn a_lost_read_that_nothing_shows_is_reported_though_much_else_is_written_back_meanwhile() {
+    let scene = Scene::new();
+    let source = File::options().read(true).custom_flags(libc::O_DIRECT).open(scene.farm.path(2, "source"));
+    let block = ControlBlock::default();
+    let read = || block.read(&source.unwrap(), &scene.mapping, 6);
+    let mut others = Vec::new();
+    hold(&scene.farm.node(2), "fuse.read.direct", read, || {
+        block.wipe();
+        drop(Mapping::new(&scene.here, PAGE, false));
+        others.extend(["a", "b", "c", "d"].map(|name| stored_to(&scene.farm, name, 3200)));
+    });
+    assert_eq!(scene.mapping.try_sync().is_ok(), is_kept(&scene), "the sync has not told the truth");
+    drop(others);
+    scene.finish();
 }
 
 /// Maps a new file of node 0, and has all its `pages` written back.

@@ -25,7 +25,7 @@ os.close(fd); say(get('log') == ''.join('%6d' % (it + 1) * 1000 for it in range(
 
 #[test]
 fn a_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly() {
-    read_across_an_upgrade(Way::Pread, 0);
+    read_across_an_upgrade(Some(Way::Pread), 0);
 }
 
 #[test]
@@ -33,10 +33,22 @@ fn a_rings_direct_read_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly(
     if !has_readable_io_uring() {
         return allmend_env::skipped("a node cannot read the rings of io_uring here");
     }
-    read_across_an_upgrade(Way::IoUring, libc::O_DIRECT);
+    read_across_an_upgrade(Some(Way::IoUring), libc::O_DIRECT);
 }
 
-fn read_across_an_upgrade(way: Way, flags: i32) {
+#[test]
+fn a_read_by_aio_into_a_mapping_that_spans_an_upgrade_is_not_lost_quietly() {
+    read_across_an_upgrade(Some(Way::Aio), 0);
+}
+
+#[test]
+fn a_read_that_nothing_shows_and_that_spans_an_upgrade_is_not_lost_quietly() {
+    read_across_an_upgrade(None, libc::O_DIRECT);
+}
+
+/// Without a `way`, the read is one that nothing shows.
+fn read_across_an_upgrade(way: Option<Way>, flags: i32) {
+    let block = crate::common::ControlBlock::default();
     let rig = Rig::new(&[]);
     fs::write(rig.path(2, "source"), "pixels").unwrap();
     fs::write(rig.path(0, "target"), [0; 6]).unwrap();
@@ -49,10 +61,12 @@ fn read_across_an_upgrade(way: Way, flags: i32) {
     rig.node(2).set_failpoints("fuse.read.direct hold");
     std::thread::scope(|scope| {
         scope.spawn(|| match way {
-            Way::Pread => source.read_exact_at(buffer, 0).unwrap(),
-            _ => mapping.read_asynchronously(way, &source, 0),
+            Some(Way::Pread) => source.read_exact_at(buffer, 0).unwrap(),
+            Some(way) => mapping.read_asynchronously(way, &source, 0),
+            None => block.read(&source, &mapping, 6),
         });
         rig.node(2).wait_for_failpoint("fuse.read.direct");
+        block.wipe();
         rig.upgrade();
         rig.node(2).clear_failpoints();
     });

@@ -384,9 +384,13 @@ pub trait Kernel {
         Box::pin(async { true })
     }
 
-    /// The mapped bytes into which some sleeping call may be copying, with their pages pinned, or a ring of one of these
-    /// `threads`. Reads from this mount do not count.
-    fn copies_under_way(&self, _threads: Vec<u32>) -> LocalBoxFuture<'static, Option<Vec<FileBytes>>> {
+    /// The mapped bytes into which some sleeping call may be copying, with their pages pinned, or any read by the program of
+    /// one of these `threads`. Reads from this mount do not count.
+    fn copies_under_way(
+        &self,
+        _threads: Vec<u32>,
+        _which: Copies,
+    ) -> LocalBoxFuture<'static, Option<Vec<FileBytes>>> {
         Box::pin(async { Some(Vec::new()) })
     }
 
@@ -566,6 +570,15 @@ impl WriteCall {
 
 /// The number of a file, and some of its bytes.
 pub type FileBytes = (u64, Range<u64>);
+
+/// What [`Kernel::copies_under_way`] makes of a program whose reads cannot all be seen.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Copies {
+    /// If it has a file open for direct reads, they may go to any of its mappings.
+    Possible,
+    /// It must also use AIO or a ring, and the machine must count a pinned page. Not every file system has its pins counted.
+    Likely,
+}
 
 /// Where a write is meant to go. The kernel passes on neither `RWF_APPEND` nor `RWF_NOAPPEND` (`fuse_write_flags`).
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

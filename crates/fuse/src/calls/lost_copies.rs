@@ -11,6 +11,7 @@ use rustix::io::Errno;
 use super::handles::OpenFile;
 use super::{Adapter, errno};
 use crate::cache::Recorder;
+use crate::kernel::Copies;
 
 impl Recorder for Adapter {
     fn record_lost_copies_in(self: Rc<Self>, file: FileId) -> LocalBoxFuture<'static, bool> {
@@ -58,7 +59,7 @@ impl Adapter {
     /// For a node that has dropped its pages for a successor, which gets no witnesses. A copy still under way counts as lost.
     pub(super) async fn record_last_lost_copies(&self) -> Result<(), Errno> {
         if !self.witnessed_files().is_empty() {
-            let pinned = self.cache.copies_under_way().await;
+            let pinned = self.cache.copies_under_way(Copies::Likely).await;
             for open in self.witnessed_files() {
                 if pinned.as_ref().is_none_or(|all| all.iter().any(|it| it.0 == open.file().id.block().0)) {
                     self.record_lost_copy(&open).await?;
@@ -70,6 +71,7 @@ impl Adapter {
 
     /// Starts to look at every file, so that a loss is on the disk even if nobody asks.
     pub(super) fn look_for_lost_copies(&self) {
+        self.cache.review_targets();
         for open in self.witnessed_files() {
             if open.file().pages().witnesses.hearing.try_lock().is_ok() {
                 let (this, file) = (self.this.upgrade().expect("it is in use"), open.file().id);

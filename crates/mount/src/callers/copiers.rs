@@ -3,39 +3,103 @@
 use std::fs;
 use std::ops::Range;
 
-use allmend_fuse::FileBytes;
+use allmend_fuse::{Copies, FileBytes};
 use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 
 use crate::callers::descriptors::flags_of;
 use crate::callers::procfs::numbers_in;
-use crate::callers::submissions::{Operation, RING_NAME, of_rings};
-use crate::callers::syscall::{Memory, READS, maps, parts, registers_at_once, shared_mapping, stack};
+use crate::callers::submissions::{Operation, RING_NAME, Submissions, of_aio, of_rings};
+use crate::callers::syscall::{
+    AIO_NAME, Memory, READS, maps, parts, registers_at_once, shared_mapping, stack,
+};
 use crate::mountpoint::Connection;
 
+/// How often the machine's pins are counted, in search of a moment without any.
+const COUNTS_MAX: usize = 10;
+
 /// See [`Kernel::copies_under_way`](allmend_fuse::Kernel::copies_under_way).
-pub fn copies_under_way(connection: Connection, ring_users: &[u32]) -> Vec<FileBytes> {
+pub fn copies_under_way(connection: Connection, mappers: &[u32], which: Copies) -> Vec<FileBytes> {
     let threads = numbers_in("/proc").flat_map(|process| numbers_in(&format!("/proc/{process}/task")));
-    let by_rings = ring_users.iter().filter_map(|thread| pinned_by_rings(*thread, connection));
-    threads.filter_map(|thread| pinned_by_call(thread, connection)).chain(by_rings).flatten().collect()
+    let unseen = mappers.iter().flat_map(|thread| pinned_unseen(*thread, connection, which));
+    let mut found = Vec::from_iter(unseen);
+    if which == Copies::Likely && !found.is_empty() && is_nothing_pinned() {
+        found.clear();
+    }
+    found.extend(threads.filter_map(|thread| pinned_by_call(thread, connection)).flatten());
+    found.extend(mappers.iter().filter_map(|thread| pinned_by_rings(*thread, connection)).flatten());
+    found
+}
+
+/// Where reads by the program of `thread` may be going, of which only the source or only the buffer can be seen. Nothing
+/// shows what AIO has been given, what a ring's entries were before, or the call of a thread that is running.
+fn pinned_unseen(thread: u32, connection: Connection, which: Copies) -> Vec<FileBytes> {
+    let is_source = |fd| reads_directly(thread, fd as i32) && !is_on(connection, thread, fd as i32);
+    let in_rings = in_rings(thread).unwrap_or_default();
+    let is_asynchronous =
+        || in_rings.has_hidden || !in_rings.all.is_empty() || maps(thread).contains(AIO_NAME);
+    if numbers_in(&format!("/proc/{thread}/fd")).any(is_source)
+        && (which == Copies::Possible || is_asynchronous())
+    {
+        return mapped_at(std::slice::from_ref(&(0..u64::MAX)), thread, connection);
+    }
+    targets_of(in_rings, |fd| fd.is_none(), thread, connection)
+}
+
+/// Each processor keeps a part of the two counts. So they are gathered, and prove something only if they then stand still.
+fn is_nothing_pinned() -> bool {
+    let counts = || {
+        // Only root may ask for that. The kernel does it each second in any case.
+        drop(fs::read("/proc/sys/vm/stat_refresh"));
+        let all = fs::read_to_string("/proc/vmstat").ok()?;
+        let count = |name| all.lines().find_map(|line| line.strip_prefix(name)?.parse::<u64>().ok());
+        count("nr_foll_pin_acquired ").zip(count("nr_foll_pin_released "))
+    };
+    (0..COUNTS_MAX).any(|_| counts().is_some_and(|first| first.0 == first.1 && counts() == Some(first)))
+}
+
+fn pinned_by_rings(thread: u32, connection: Connection) -> Option<Vec<FileBytes>> {
+    Some(unheard_targets_of(in_rings(thread)?, thread, connection))
 }
 
 /// A ring that is at work also shows reads that have ended.
-fn pinned_by_rings(thread: u32, connection: Connection) -> Option<Vec<FileBytes>> {
+fn in_rings(thread: u32) -> Option<Submissions> {
     // Unlike its mappings, its descriptors can be read without waiting for any request.
     let is_ring =
         |fd| fs::read_link(format!("/proc/{thread}/fd/{fd}")).is_ok_and(|it| it.as_os_str() == RING_NAME);
     numbers_in(&format!("/proc/{thread}/fd")).any(is_ring).then_some(())?;
+    of_rings(thread, false, &Memory::of(thread))
+}
+
+fn unheard_targets_of(given: Submissions, thread: u32, connection: Connection) -> Vec<FileBytes> {
+    targets_of(given, |fd| fd.is_some_and(|fd| pins_unheard(thread, fd, connection)), thread, connection)
+}
+
+/// The mapped buffers of those reads whose descriptor `counts`.
+fn targets_of(
+    given: Submissions,
+    counts: impl Fn(Option<i32>) -> bool,
+    thread: u32,
+    connection: Connection,
+) -> Vec<FileBytes> {
+    let reads =
+        Vec::from_iter(given.all.iter().filter(|it| it.operation == Operation::Read && counts(it.fd)));
+    if reads.is_empty() {
+        return Vec::new();
+    }
     let memory = Memory::of(thread);
-    let mut reads = of_rings(thread, false, &memory)?.all;
-    reads.retain(|it| {
-        it.operation == Operation::Read && it.fd.is_some_and(|fd| pins_unheard(thread, fd, connection))
-    });
-    Some(mapped_at(&Vec::from_iter(reads.iter().flat_map(|it| it.segments(&memory))), thread, connection))
+    mapped_at(&Vec::from_iter(reads.iter().flat_map(|it| it.segments(&memory))), thread, connection)
 }
 
 fn pinned_by_call(thread: u32, connection: Connection) -> Option<Vec<FileBytes>> {
     let (owner, is_scattered, address, count) = match registers_at_once(thread)? {
         (libc::SYS_process_vm_writev, [pid, _, _, address, count, _]) => (pid as u32, true, address, count),
+        (libc::SYS_io_submit, [_, count, address, ..]) => {
+            return Some(unheard_targets_of(
+                of_aio(&Memory::of(thread), count, address)?,
+                thread,
+                connection,
+            ));
+        }
         (number, [fd, address, count, ..])
             if READS.contains(&number) && pins_unheard(thread, fd as i32, connection) =>
         {
@@ -55,9 +119,15 @@ fn mapped_at(addresses: &[Range<u64>], owner: u32, connection: Connection) -> Ve
 
 /// A read through a page cache pins nothing, and the node hears of one from its own mount.
 fn pins_unheard(thread: u32, fd: i32, connection: Connection) -> bool {
-    let has_o_direct = flags_of(thread, fd).is_some_and(|it| it & libc::O_DIRECT as u64 != 0);
-    let source =
-        || statx(CWD, format!("/proc/{thread}/fd/{fd}"), AtFlags::STATX_DONT_SYNC, StatxFlags::empty());
-    (has_o_direct || stack(thread).is_some_and(|it| it.contains("fuse_direct_io")))
-        && !source().is_ok_and(|it| Connection::of(&it) == connection)
+    (reads_directly(thread, fd) || stack(thread).is_some_and(|it| it.contains("fuse_direct_io")))
+        && !is_on(connection, thread, fd)
+}
+
+fn reads_directly(thread: u32, fd: i32) -> bool {
+    flags_of(thread, fd).is_some_and(|it| it as i32 & (libc::O_DIRECT | libc::O_WRONLY) == libc::O_DIRECT)
+}
+
+fn is_on(connection: Connection, thread: u32, fd: i32) -> bool {
+    statx(CWD, format!("/proc/{thread}/fd/{fd}"), AtFlags::STATX_DONT_SYNC, StatxFlags::empty())
+        .is_ok_and(|it| Connection::of(&it) == connection)
 }

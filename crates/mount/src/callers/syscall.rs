@@ -183,10 +183,16 @@ pub(crate) fn maps(thread: u32) -> String {
     for line in BufReader::new(file).split(b'\n').map_while(Result::ok) {
         let before_path = line.iter().position(|byte| *byte == b'/').unwrap_or(line.len());
         kept += String::from_utf8_lossy(&line[..before_path]).trim_end();
+        if line[before_path.saturating_sub(1)..] == *AIO_NAME.as_bytes() {
+            kept += AIO_NAME;
+        }
         kept.push('\n');
     }
     kept
 }
+
+/// How a context of AIO ends its line. That is the only path which [`maps`] keeps.
+pub(super) const AIO_NAME: &str = " /[aio] (deleted)";
 
 /// See [`Kernel::buffer_of`](allmend_fuse::Kernel::buffer_of). `file_below` finds the file of ours that an overlay's path stands for.
 pub fn buffer_of(

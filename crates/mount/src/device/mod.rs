@@ -501,9 +501,10 @@ impl Kernel for Device {
     fn copies_under_way(
         &self,
         threads: Vec<u32>,
+        which: allmend_fuse::Copies,
     ) -> LocalBoxFuture<'static, Option<Vec<allmend_fuse::FileBytes>>> {
         let connection = self.connection;
-        spawn_blocking(move || crate::callers::copiers::copies_under_way(connection, &threads))
+        spawn_blocking(move || crate::callers::copiers::copies_under_way(connection, &threads, which))
             .map(Result::ok)
             .boxed_local()
     }
