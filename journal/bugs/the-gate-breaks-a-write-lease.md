@@ -22,7 +22,7 @@ That seemed to leave new bind mounts out, since only an event's descriptor says 
 ## Fix
 
 Before it takes any read, the node looks for write leases on its file system in `/proc/locks`. If one is held through a mount that the gate is shut for, it makes a new group that is open for that mount, and closes the old one.
-That look decides only how the reads are let go.
+That look decides only how the reads are let go. The list names the lease's taker, who may have passed the descriptor on, as a review saw. Then every process is searched.
 
 A group ends with its last descriptor, and the node, its watchdog and its supervisor each had one. They now share a socket that is connected to itself, with the group in flight in it. Each peeks when it needs the group, so the node alone can replace it, and tells nobody.
 
@@ -35,13 +35,14 @@ Three things in `fsnotify` shaped the rest:
 
 ## Cost
 
-Nothing on a read that is not held up. One that is waits for a reading of `/proc/locks` too.
+Nothing on a read that is not held up. One that is waits for a reading of `/proc/locks` too, and for one of all the machine's descriptors if a lease is no longer with its taker.
 
 ## What is left
 
-- `/proc/locks` names only the process that took the lease, and only in the node's PID namespace. A lease that is taken between the look and the taking of the reads is missed too.
+- In any PID namespace but the first, `/proc/locks` hides a lease whose taker has exited or is outside. A lease that is taken between the look and the taking of the reads is missed too.
 - By reading, a node that dies between two system calls of a replacement can leave the socket to close its groups in the wrong order, which would hang the watchdog's exit.
 
 ## Test
 
 `a_read_that_the_gate_holds_up_keeps_its_write_lease`, in `tests/coherence/silent_kernel.rs`: twelve new mounts and four pauses, beside another reader. Without the fix its first job dies of `SIGIO`.
+The test after it has a lease that was passed on, and fails with `bc043f5e`.

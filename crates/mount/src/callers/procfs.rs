@@ -162,7 +162,7 @@ pub(crate) fn read(thread: impl std::fmt::Display, file: &str) -> Option<Vec<u8>
 }
 
 /// The processes, threads or descriptors that `dir` lists.
-pub(super) fn numbers_in(dir: &str) -> impl Iterator<Item = u32> + use<> {
+pub(crate) fn numbers_in(dir: &str) -> impl Iterator<Item = u32> + use<> {
     std::fs::read_dir(dir).into_iter().flatten().filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
 }
 

@@ -5,9 +5,10 @@
 use std::fs;
 use std::os::fd::{AsRawFd, OwnedFd};
 
-use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags};
+use rustix::fs::{AtFlags, Mode, OFlags, Statx, StatxFlags};
 
 use crate::callers::descriptors::write_lease_in;
+use crate::callers::procfs::numbers_in;
 
 /// Files that are held with a write lease, one for each mount of the file system that `group` guards. It is empty if the
 /// gate is open for all those mounts, since no read of theirs can then be waiting there.
@@ -23,6 +24,11 @@ pub fn behind(group: &OwnedFd) -> Vec<OwnedFd> {
     holders.sort_unstable();
     holders.dedup();
     let mut files = Vec::from_iter(holders.into_iter().flat_map(|pid| leased_by(pid, device)));
+    let found = Vec::from_iter(files.iter().filter_map(|(_, file)| Some(seen_of(file)?.stx_ino)));
+    if locks.lines().filter_map(|line| write_lease_in(line, device)).any(|(_, ino)| !found.contains(&ino)) {
+        // The list names whoever took a lease, which goes wherever its descriptor does.
+        files.extend(numbers_in("/proc").flat_map(|pid| leased_by(pid, device)));
+    }
     files.sort_unstable_by_key(|(mount, _)| *mount);
     files.dedup_by_key(|(mount, _)| *mount);
     if files.iter().all(|(mount, _)| marked("mnt_id:").any(|open| open == *mount)) {
@@ -39,10 +45,13 @@ fn leased_by(pid: u32, device: (u32, u32)) -> impl Iterator<Item = (u32, OwnedFd
         let path = format!("/proc/{pid}/fd/{}", entry.file_name().to_str()?);
         let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
         // The number may stand for another file by now, and no other file system must get a mark.
-        let flags = AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC;
-        let seen = rustix::fs::statx(&file, c"", flags, StatxFlags::MNT_ID).ok()?;
+        let seen = seen_of(&file)?;
         ((seen.stx_dev_major, seen.stx_dev_minor) == device).then_some((seen.stx_mnt_id as u32, file))
     })
+}
+
+fn seen_of(file: &OwnedFd) -> Option<Statx> {
+    rustix::fs::statx(file, c"", AtFlags::EMPTY_PATH | AtFlags::STATX_DONT_SYNC, StatxFlags::MNT_ID).ok()
 }
 
 /// Whether `group` is of the class that the kernel asks first.
