@@ -42,3 +42,6 @@ A wrong guess: the first version looked for `[aio]` in a list of mappings from w
 
 While there are targets, up to 512 MiB of memory and 2,048 descriptors more. Each confirmation of such a file compares up to 256 MiB more, and so does the node every 0.3 s. It looks at the machine's threads every 2 s meanwhile.
 An upgrade can fail one sync falsely, for a program as above on a machine where anything is pinned.
+
+One `O_DIRECT` read of 400 MiB from a local disk, and its `msync`, took 6.7 s where they had taken 6.1. A further `msync` of one store took 110 ms for 20, while the source stayed open.
+Four seconds after its close the node had 320 descriptors again, for 2,369. These are single runs, of a development build against a release build.
