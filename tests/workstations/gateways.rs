@@ -295,8 +295,13 @@ fn an_nfs_client_cannot_link_anothers_new_file_into_a_directory_of_his_own() {
 
 #[test]
 fn nor_can_he_link_it_beside_itself() {
-    allmend_env::known_bug("ganesha-acted-as-root", "he has linked it", || {
-        expect_guarded(Gateway::ganesha, "links_beside")
+    expect_guarded(Gateway::ganesha, "links_beside");
+}
+
+#[test]
+fn its_owner_can() {
+    allmend_env::known_bug("ganesha-acted-as-root", "its owner was refused", || {
+        expect_guarded(Gateway::ganesha, "links_own")
     });
 }
 

@@ -92,7 +92,7 @@ def set_id():
     client.call("link", "tool", "team/link")
     client.call("link", make("own", 1000, 1000, 0o600).name, "home/link")
     client.save("draft", b"scene")
-    client.call("link", "draft", "published")
+    client.call("link", "draft", "home/published")
     client = BareNfs(1000)
     for change in [lambda: client.write(client.open("tool"), 0, b"S"), lambda: client.create("tool")]:
         tool.chmod(0o6775)
@@ -109,13 +109,21 @@ def new_links():
     stranger = Nfs(server + "&uid=1001&gid=1001")
     stranger.call("link", make("own", 1001, 1001, 0o600).name, "home/own")
     assert not any(works(stranger.call, "link", "tmp/mail", f"{place}/mail") for place in ["loot", "home"])
+    (node / "tmp/mail").chmod(0o660)
     Nfs(server + AS_ARTIST).call("link", "tmp/mail", "new/mail")
 
 
 def links_beside():
-    Nfs(server + AS_ARTIST).save("lock", b"text")
-    (node / "lock").chmod(0o600)
-    assert not works(Nfs(server + "&uid=1001&gid=1001").call, "link", "lock", "mine"), "he has " + "linked it"
+    subprocess.run("install -dm1777 spool; install -dm775 -g1000 team", shell=True, cwd=node, check=True)
+    for place in ["", "spool/", "team/"]:
+        Nfs(server + AS_ARTIST).save(place + "lock", b"text")
+        (node / place / "lock").chmod(0o640)
+        assert not works(Nfs(server + "&uid=1001&gid=1000").call, "link", place + "lock", place + "mine"), place
+
+
+def links_own():
+    own = make("lock", 1000, 1000, 0o600).name
+    assert works(Nfs(server + AS_ARTIST).call, "link", own, "mine"), "its owner " + "was refused"
 
 
 def saves_each_write():

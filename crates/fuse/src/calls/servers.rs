@@ -1,13 +1,12 @@
 //! What a file server gets wrong, and an exported mount makes up for. See `docs/workstations.md`.
 //!
 //! - Ganesha truncates and links as root. So no truncate keeps set-ID bits, root links no file that has them, and
-//!   Ganesha links only what every writer of the new directory could, or a new file among the writers of its own.
+//!   Ganesha links only what every writer of the new directory could.
 //! - Ganesha syncs for all its clients through one descriptor. So a sync that has failed goes on failing for that process.
 //! - Ganesha takes a link's length, handle and target by three walks. So the last two find the link that the first has found.
 //! - Samba removes or renames an open file by the name that it remembers. So it may take a name only from a file that it has open.
 
 use std::cell::RefCell;
-use std::collections::VecDeque;
 
 use allmend_env::{Instant, now};
 use allmend_format::inode::FileKind;
@@ -21,12 +20,8 @@ use crate::cache::inodes::Name;
 use crate::protocol::abi::NodeId;
 use crate::protocol::request::Request;
 
-const MADE_MAX: usize = 1024;
-
 #[derive(Default)]
 pub struct Servers {
-    /// The files that were last made here, and where. Their makers link them to publish them, or to take a lock.
-    made: RefCell<VecDeque<(FileId, FileId)>>,
     /// The symbolic link that each thread's last lookup has found, and when.
     links: RefCell<FxHashMap<u32, (Name, FileId, Instant)>>,
     /// The processes whose sync of a file has failed, since it was last emptied.
@@ -63,12 +58,7 @@ impl Adapter {
             return Ok(());
         }
         let dir = self.fs.permissions(self.inode(request.inode())?.file.id).await.map_err(errno)?;
-        if may_every_writer_link(&dir, &file) {
-            return Ok(());
-        }
-        let made = self.servers.made.borrow().iter().copied().find(|(file, _)| *file == source.file.id);
-        let first = self.fs.permissions(made.ok_or(Errno::PERM)?.1).await.or(Err(Errno::PERM))?;
-        if dir == first { Ok(()) } else { Err(Errno::PERM) }
+        may_every_writer_link(&dir, &file).then_some(()).ok_or(Errno::PERM)
     }
 
     pub(super) fn is_ganesha(&self, thread: u32) -> bool {
@@ -104,14 +94,6 @@ impl Adapter {
     pub(super) fn has_link_in_hand(&self, thread: u32, file: FileId) -> bool {
         self.servers.links.borrow().get(&thread).is_some_and(|(_, link, _)| *link == file)
             && self.is_ganesha(thread)
-    }
-
-    pub(super) fn note_served_creation(&self, file: FileId, dir: FileId) {
-        if self.is_exported() {
-            let mut made = self.servers.made.borrow_mut();
-            made.push_front((file, dir));
-            made.truncate(MADE_MAX);
-        }
     }
 
     /// What to say to a sync of `file` by `thread`, which has had this `answer`.
