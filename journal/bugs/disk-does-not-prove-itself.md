@@ -23,6 +23,7 @@ Discovery is exempt, since arrays keep other secrets for it, or none. It was als
 A mount by hand that leaves out `--chap-file` gets no proof, on this disk as on any other.
 
 With one secret, a new mount for all users now refuses a port of its own machine on which another ordinary user listens (`cli/src/listeners.rs`). Root can still mount such a disk, with the second secret or `--trust-local-users`.
+A review found that `fsck`, `mkfs` and the other tools still answered his challenge and believed his blocks. Root's now refuse him too, if they are given one secret. With none they do not, since `sudo allmend status` on a user's own cluster must work.
 On another machine only a secret can tell an impostor from the disk. To demand the second always would shut out every array that is set up with one.
 
 The serial number has since given way to [the LUN's designator](two-luns-in-one-url.md), which has 60 of its bits.

@@ -72,7 +72,7 @@ fn a_node_sends_nothing_to_a_user_who_takes_the_port_of_its_dead_disk() {
 }
 
 #[test]
-fn nor_does_a_new_mount_whose_secret_is_only_its_own() {
+fn nor_does_a_new_mount_or_a_tool_whose_secret_is_only_its_own() {
     let farm = Farm::empty(Setup::default());
     let mut listen = Command::new("setpriv");
     listen.args("--reuid 7000 /usr/bin/python3 -uc".split(' ')).arg(
@@ -85,6 +85,11 @@ fn nor_does_a_new_mount_whose_secret_is_only_its_own() {
     let mut mount = allmend(["mount", &url, "--chap-file", write_secret(&farm.dir().join("chap"), 0o600)]);
     mount.arg(dir).env_remove(allmend_rig::TRUST_LOCAL_USERS);
     farm.run_command(mount).expect_refusal("user 7000 listens");
+    for tool in ["fsck", "mkfs", "status", "grow"] {
+        let mut tool = allmend([tool, &url, "--chap-file"]);
+        tool.arg(farm.dir().join("chap")).env_remove(allmend_rig::TRUST_LOCAL_USERS);
+        farm.run_command(tool).expect_refusal("user 7000 listens");
+    }
     impostor.kill();
 }
 

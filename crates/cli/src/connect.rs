@@ -36,6 +36,12 @@ pub struct DiskArgs {
     // the secret must be set on the array too. Turn it on for every SAN. See `journal/decisions/who-may-log-in.md`.
     #[arg(long, value_name = "FILE", env = "ALLMEND_CHAP_FILE")]
     chap_file: Option<PathBuf>,
+    /// Take a disk that another user of this machine serves, and mount one for all users though it asks for no secret.
+    /// Each of them can then log in to it, and read and change every file.
+    // It lets a farm mount whose array cannot demand CHAP; there is nothing to measure. Off, since no permission then
+    // binds a job. Turn it on only where every user is trusted like root. See `journal/bugs/any-job-could-log-in-to-the-disk.md`.
+    #[arg(long, env = allmend_rig::TRUST_LOCAL_USERS, value_parser = clap::builder::BoolishValueParser::new())]
+    pub trust_local_users: bool,
     /// The name that the disk's access list knows this machine by. By default each session makes up its
     /// own, which Linux's LIO needs if it is to fence.
     // It gets through an array's access list; there is nothing to measure. Off, since a name that two sessions
@@ -84,7 +90,7 @@ impl DiskArgs {
 
     /// Like [`Self::connect`], for a caller that can do without the first block, and so checks `--volume` itself.
     pub async fn connect_to_any_volume(&self) -> anyhow::Result<Disk> {
-        Ok(allmend_iscsi::connect(&self.url, self.writers_options()?).await?)
+        self.log_in(self.writers_options()?).await
     }
 
     /// Like [`Self::connect`], but says so if the disk is open to every user who can reach it.
@@ -97,13 +103,10 @@ impl DiskArgs {
         let usual = allmend_env::threads::worth_having(READ_SESSIONS_USUALLY);
         let read_sessions = read_sessions.map_or(usual, usize::from);
         let login_patience = MOUNTS_LOGIN_PATIENCE;
-        self.connect_with(Options {
-            read_sessions,
-            pumps_writes: true,
-            login_patience,
-            ..self.warners_options()?
-        })
-        .await
+        let options =
+            Options { read_sessions, pumps_writes: true, login_patience, ..self.warners_options()? };
+        // A new mount looks for strangers itself, and a successor knows its disk.
+        self.expect_volume(allmend_iscsi::connect(&self.url, options).await?).await
     }
 
     /// Whether the disk, to which a mount has just connected, lets a user log in who has no secret.
@@ -149,8 +152,22 @@ impl DiskArgs {
     }
 
     async fn connect_with(&self, options: Options) -> anyhow::Result<Disk> {
+        self.expect_volume(self.log_in(options).await?).await
+    }
+
+    /// Root's secret shows that the disk is meant to be closed to other users. Without one, root may mean a user's own disk.
+    async fn log_in(&self, options: Options) -> anyhow::Result<Disk> {
+        let is_wary =
+            !self.trust_local_users && options.chap.is_some() && rustix::process::geteuid().is_root();
+        let look = || if is_wary { self.expect_no_stranger() } else { Ok(()) };
+        look()?;
+        let disk = allmend_iscsi::connect(&self.url, options).await?;
+        // He may have come while the login was being tried.
+        look().map(|()| disk)
+    }
+
+    async fn expect_volume(&self, disk: Disk) -> anyhow::Result<Disk> {
         let url = &self.url;
-        let disk = allmend_iscsi::connect(url, options).await?;
         if let Some(expected) = self.volume {
             let found = match allmend_fs::read_either_place(&disk).await {
                 // The usual message would advise `mkfs`.

@@ -70,11 +70,6 @@ pub struct Args {
     // `journal/decisions/gateways.md`.
     #[arg(long, requires = "rejoin")]
     export: bool,
-    /// Serve all users though the disk asks for no secret. Each of them can then log in to it, and read and change every file.
-    // It lets a farm mount whose array cannot demand CHAP; there is nothing to measure. Off, since no permission then
-    // binds a job. Turn it on only where every user is trusted like root. See `journal/bugs/any-job-could-log-in-to-the-disk.md`.
-    #[arg(long, env = allmend_rig::TRUST_LOCAL_USERS, value_parser = clap::builder::BoolishValueParser::new())]
-    trust_local_users: bool,
     /// What logs and `allmend status` call this node. It goes back to its old slot if it can. [default: the host's name]
     #[arg(long)]
     name: Option<String>,
@@ -333,7 +328,7 @@ impl Args {
             None => None,
         };
         let join = async {
-            let is_wary = !self.trust_local_users && allmend_mount::single_user_notice().is_none();
+            let is_wary = !self.disk.trust_local_users && allmend_mount::single_user_notice().is_none();
             if is_wary {
                 self.disk.expect_no_stranger()?;
             }
