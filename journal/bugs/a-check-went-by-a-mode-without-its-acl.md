@@ -15,9 +15,16 @@ The two send the same request, so the node looks at the caller's system call. Wh
 
 At first "just" meant 0.2 s, so a thread that was kept off the processor for longer still went by the old mode. Now each thread is in doubt until its first request for the ACL after the change, however late that comes.
 
+A review found that directories were excepted once their mode had stood for a second, since the kernel may then keep their ACL. So a check whose request waited that long, as on a paused node, was allowed what neither state allowed. The exception is gone.
+
+## What is left
+
+A thread can stop for over a second in the few instructions between reading a directory's mode and its kept ACL, while another thread has the new one kept. It then sends no request. A local disk has the same race, with no such bound.
+No test can stop a thread there. Only keeping no ACL would end it, and with that no name, since the notification that drops an ACL also closes the [gate](../decisions/gates.md). That was not built.
+
 ## Test
 
-`a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other`, in `tests/exactness/unasked.rs`.
+`a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other` and the two after it, in `tests/exactness/unasked.rs`.
 
 ## Cost
 

@@ -182,26 +182,35 @@ fn the_counters_can_be_read_while_the_roots_lock_is_withheld() {
 /// The kernel reads the mode, and then asks for the ACL. The old mode without its ACL says what was never true.
 #[test]
 fn a_check_that_overlaps_the_removal_of_an_acl_goes_by_one_state_or_the_other() {
-    check_beside_the_removal_of_an_acl(|_| {});
+    check_beside_the_removal_of_an_acl("touch", |_| {});
 }
 
 #[test]
 fn so_does_a_check_that_stalls_long_after_its_node_has_heard_of_the_removal() {
-    check_beside_the_removal_of_an_acl(|file| {
+    check_beside_the_removal_of_an_acl("touch", |file| {
         sys::fstat(file).unwrap();
         std::thread::sleep(std::time::Duration::from_millis(300));
     });
 }
 
+/// By then the kernel may keep the answer.
+#[test]
+fn and_a_check_of_a_directory_that_stalls_for_over_a_second() {
+    check_beside_the_removal_of_an_acl("mkdir", |dir| {
+        sys::fstat(dir).unwrap();
+        std::thread::sleep(std::time::Duration::from_millis(1200));
+    });
+}
+
 /// `meanwhile` runs after the removal, when the check has read the mode and has yet to hear of the ACL.
-fn check_beside_the_removal_of_an_acl(meanwhile: fn(&std::os::fd::OwnedFd)) {
+fn check_beside_the_removal_of_an_acl(make: &str, meanwhile: fn(&std::os::fd::OwnedFd)) {
     let cases = [
         (format!("u:{USER}:r,o::-"), "setfacl --set u::rw,g::r,o::r", Ok(())),
         ("u:7001:r,g::-,o::-".into(), "setfacl --set u::rw,g::-,o::-", Err(Errno::ACCESS)),
     ];
     for (acl, removal, expected) in cases {
         let farm = Farm::new(2);
-        farm.shell(&format!("chmod 700 0/.; touch 0/file; chgrp 7100 0/file; setfacl -m {acl} 0/file"));
+        farm.shell(&format!("chmod 700 0/.; {make} 0/file; chgrp 7100 0/file; setfacl -m {acl} 0/file"));
         let place = sys::open(farm.path(1, "file"), OFlags::PATH, 0.into()).unwrap();
         farm.node(1).set_failpoints("fuse.acl.begin hold");
         let answer = std::thread::scope(|scope| {
