@@ -118,7 +118,9 @@ def links_beside():
     for place in ["", "spool/", "team/"]:
         Nfs(server + AS_ARTIST).save(place + "lock", b"text")
         (node / place / "lock").chmod(0o640)
-        assert not works(Nfs(server + "&uid=1001&gid=1000").call, "link", place + "lock", place + "mine"), place
+        assert not works(Nfs(server + "&uid=1001&gid=1000").call, "link", place + "lock", place + "mine"), (
+            place
+        )
 
 
 def links_own():
