@@ -38,7 +38,11 @@ The first fix left those out, as two testers (models) found. A successor counts 
 So a mapper now counts a loss in advance, if another node has the file open, and takes it back with the pages (`fs/src/data/presumed_loss.rs`).
 
 That costs two more commits each time that such a file's pages come to a node. **The error is false if the dead node had only loaded,** or had synced, and nothing can tell.
-With `--rejoin` the successor's count gives a second error. The checkers of `torture` and the simulator now allow a sync's `EIO` after the death of a node that had that file mapped for writing, and nothing else.
+With `--rejoin` the successor's count gives a second error.
+
+That falls short of F1. At first `torture` and the simulator allowed it in silence, as a review found, and the simulator four times for each death, whenever the descriptor had been opened.
+Now each takes one such error for a descriptor that was open at the death, and reports it as a known issue. Any other fails the run:
+`a_dead_mapper_fails_one_sync_of_a_descriptor_that_was_open_and_that_is_reported`.
 
 The tests are `an_fsync_on_another_node_covers_the_stores_of_one_that_has_died` and `but_does_not_fail_for_a_mapper_that_had_given_up_its_pages`.
 

@@ -72,6 +72,11 @@ impl File {
         self.0.inode.is_directory()
     }
 
+    /// The number that the server has given it.
+    pub fn fh(&self) -> u64 {
+        self.0.handle.fh
+    }
+
     /// Whether it was opened for reading.
     pub fn is_readable(&self) -> bool {
         self.0.handle.flags & O_ACCMODE != O_WRONLY

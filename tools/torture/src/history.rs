@@ -102,8 +102,12 @@ pub enum Chore {
     SetMode,
     /// A step of a probe, which judges the answer itself.
     Probe(Line),
-    /// An `fsync` or `msync` of a file that this other node has mapped for writing. Its first failure ends the visit.
-    SyncBeside(LifeId),
+    /// An `fsync` or `msync` of a file that another node has mapped for writing.
+    SyncBeside {
+        mapper: LifeId,
+        /// When the open of its descriptor began, which tells that from the client's others.
+        opened: Micros,
+    },
 }
 
 /// Where a step stands in the scripts: the first letters of its file, and its line.

@@ -60,6 +60,8 @@ pub struct Report {
     pub(crate) undecided: Vec<String>,
     /// The histories that had no order until their overtaken `RENAME_NOREPLACE`s were taken as two lookups.
     pub(crate) split_histories: u64,
+    /// The syncs that said `EIO` since a node had died with their file mapped.
+    pub(crate) syncs_beside_dead_mappers: u64,
     /// The walks that found no leaf in a tree that was exchanged and emptied meanwhile.
     pub(crate) walks_into_felled_trees: u64,
     pub(crate) longest_wait: Micros,
@@ -114,6 +116,7 @@ impl Report {
         other.missed.into_iter().for_each(|(it, tally)| self.missed.entry(it).or_default().add(tally));
         self.calls += other.calls;
         self.split_histories += other.split_histories;
+        self.syncs_beside_dead_mappers += other.syncs_beside_dead_mappers;
         self.walks_into_felled_trees += other.walks_into_felled_trees;
         self.undecided.extend(other.undecided);
         self.oldest_loss = self.oldest_loss.max(other.oldest_loss);
@@ -212,13 +215,19 @@ impl fmt::Display for Report {
             let rule = "in which a RENAME_NOREPLACE that lost its source to another node said EEXIST";
             writeln!(f, "KNOWN ISSUE: {} histories {rule}", self.split_histories)?;
         }
+        if self.syncs_beside_dead_mappers > 0 {
+            let rule =
+                "said EIO after the death of a node that had their file mapped, which falls short of F1";
+            writeln!(f, "KNOWN ISSUE: {} syncs {rule}", self.syncs_beside_dead_mappers)?;
+        }
         if let Some(why) = &self.abandoned {
             writeln!(f, "the run was abandoned: {why}")?;
         }
         let run = format!("with seed {}, at {rate} calls a second", self.seed);
         let (broken, unobserved, missed) = (self.violated().len(), self.unobserved(), self.missed.len());
+        let known_issues = self.split_histories + self.syncs_beside_dead_mappers;
         let verdict = match self.passed() {
-            true if missed == 0 && self.split_histories == 0 => return write!(f, "PASSED {run}"),
+            true if missed == 0 && known_issues == 0 => return write!(f, "PASSED {run}"),
             true => "FELL SHORT",
             false => "FAILED",
         };

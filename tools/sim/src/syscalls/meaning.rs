@@ -360,7 +360,9 @@ impl<'a> Meaning<'a> {
                 self.sees_bytes(file, *offset..offset + asked, seen)
             }
             (Call::Mmap, Err(Errno::NODEV)) if !record.can_map => {}
-            (Call::Msync | Call::Fsync, Err(Errno::IO)) if record.may_lack_stores => {}
+            (Call::Msync | Call::Fsync, Err(Errno::IO)) if record.may_lack_stores => {
+                allmend_env::reached(super::dead_mappers::DEAD_MAPPER)
+            }
             (Call::Msync, Ok(_)) => self.sees_file(file, file::Op::Fsync),
             (Call::Fsync, Ok(_)) if file.is_directory() => self.sees_names(names::Op::Fsync(file)),
             (Call::Fsync, Ok(_)) => self.confirms(file, file::Op::Fsync, Act::Fsync),

@@ -4,6 +4,7 @@
 //! of a `program` becomes a `record`. When all is over, each record's `meaning` goes into the history, where it is
 //! held to the same model as a call of the file system, with the allowances for `overlap`.
 
+mod dead_mappers;
 mod famine;
 mod machine;
 mod meaning;

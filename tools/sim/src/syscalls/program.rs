@@ -3,11 +3,9 @@
 //! Sizes, offsets and lengths are whole sectors, and a mapping is stored to only in the first sector of a page. So a
 //! store never lies past the end in a page that exists, where POSIX would not say what becomes of it.
 
-use std::cell::RefCell;
 use std::rc::Rc;
 
 use allmend_env::{sim, sleep, yield_now};
-use allmend_fs::FileId;
 use allmend_kernel_model::{
     BusError, Change, Credentials, File, Found, Mapping, PAGE, Path, Process, Release, Result,
 };
@@ -15,6 +13,7 @@ use libc::{O_CREAT, O_DIRECTORY, O_EXCL, O_RDONLY, O_TRUNC, O_WRONLY};
 use rustix::io::Errno;
 
 use super::SECTOR;
+use super::dead_mappers::{self, Settled};
 use super::machine::Machine;
 use super::record::{Answer, Call, Reading, Record, Step};
 use super::workload::{Activity, Workload};
@@ -24,7 +23,6 @@ use crate::farm::Farm;
 use crate::model::Kind;
 use crate::model::contents::{Noise, Seen};
 use crate::model::rights::{READ, WRITE};
-use crate::mount::Mount;
 
 const FILE_PAGES: u64 = 3;
 const OPEN_FILES_MAX: usize = 3;
@@ -59,8 +57,7 @@ pub struct Program {
     files: Vec<File>,
     mapping: Option<Mapping>,
     directory: Option<File>,
-    /// The file and the dead mount for whose sake each of its syncs has failed.
-    excuses: RefCell<Vec<(FileId, usize)>>,
+    settled: Settled,
 }
 
 impl Program {
@@ -74,7 +71,7 @@ impl Program {
             files: Vec::new(),
             mapping: None,
             directory: None,
-            excuses: RefCell::default(),
+            settled: Settled::default(),
         }
     }
 
@@ -351,7 +348,7 @@ impl Program {
 
     async fn open(&self, place: &Place, flags: i32) -> Option<File> {
         let (made, names) = ((flags & O_CREAT != 0).then(|| self.new_file(Kind::Regular)), place.spell());
-        let mut opened = None;
+        let (mut opened, gone) = (None, dead_mappers::gone(&self.farm));
         let open = async {
             opened = Some(
                 self.process.open(Path { from: place.from.as_ref(), names: &names }, flags, 0o777).await?,
@@ -359,7 +356,7 @@ impl Program {
             Ok(Answer::Done)
         };
         self.call(Call::Open(flags, made), &[place], None, open).await.ok()?;
-        opened
+        opened.inspect(|file| self.settled.add(file, gone))
     }
 
     async fn open_another(&mut self) -> Option<File> {
@@ -478,19 +475,6 @@ impl Program {
         self.call(call, &[], Some(file), make).await.ok().map(drop)
     }
 
-    /// Whether a sync of `file` may fail since a node has died that had it mapped for writing: once for each descriptor.
-    fn take_excuse(&self, file: FileId) -> bool {
-        let mut taken = self.excuses.borrow_mut();
-        let excuses = |mount: &&Rc<Mount>| {
-            [&mount.opened_to_store, &mount.paged].iter().all(|files| files.borrow().contains(&file))
-                && mount.has_died(&self.farm)
-                && taken.iter().filter(|it| **it == (file, mount.number)).count() <= OPEN_FILES_MAX
-        };
-        let excuse = self.farm.mounts.borrow().iter().find(excuses).map(|mount| (file, mount.number));
-        taken.extend(excuse);
-        excuse.is_some()
-    }
-
     /// Makes a system call, and records it.
     async fn call(
         &self,
@@ -513,6 +497,9 @@ impl Program {
         {
             mount.paged.borrow_mut().insert(machine.file_of(nodeid));
         }
+        let sync = file
+            .filter(|_| matches!(call, Call::Fsync | Call::Msync))
+            .map(|file| (file, dead_mappers::gone(farm)));
         let under_way = (began.tick, format!("pid {pid} of user {uid}: {call:?} {paths:?} of node {node:?}"));
         tracing::debug!("mount {} calls, {}", mount.number, under_way.1);
         mount.calls_under_way.borrow_mut().insert(under_way.clone());
@@ -531,8 +518,17 @@ impl Program {
         // `SIGBUS` is a mapping's only way to fail.
         let has_failed = matches!(result, Err(Errno::IO))
             || matches!(result, Ok(Answer::BusError)) && mount.is_fenced(farm);
-        let may_lack_stores = matches!((&call, &result), (Call::Fsync | Call::Msync, Err(Errno::IO)))
-            && node.is_some_and(|nodeid| self.take_excuse(machine.file_of(nodeid)));
+        let may_lack_stores = match (sync, &result) {
+            (Some((file, gone)), Err(Errno::IO)) => {
+                let dead = dead_mappers::of(farm, machine.file_of(file.nodeid()), mount);
+                self.settled.add_failure(file, gone, &dead)
+            }
+            (Some((file, gone)), Ok(_)) => {
+                self.settled.add(file, gone);
+                false
+            }
+            _ => false,
+        };
         if has_failed && !may_lack_stores && !machine.has_stopped() {
             mount.give_time_to_stop(farm).await;
         }

@@ -1,6 +1,8 @@
 //! The promises that one call can break by itself: by failing, by hanging, by returning bytes that nobody
 //! wrote, or by succeeding on a node that has been fenced.
 
+use std::collections::HashSet;
+
 use super::{RECOVERY_LIMIT, quote};
 use crate::figure::{BYSTANDER_TIME, Figure};
 use crate::history::{Answer, Call, Chore, Object, Op};
@@ -13,9 +15,14 @@ use crate::timeline::{AFTERMATH, Condition, Micros, SECOND, Timeline};
 /// that it takes to fence a silent node, so waiting for a recovery cannot pass.
 const BYSTANDER_LIMIT: Micros = 5 * SECOND / 2;
 
-/// Checks one call.
-pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
+/// The descriptors through which a sync has failed for a dead mapper: whose each is, and when it was opened.
+pub type Told = HashSet<(Object, Micros)>;
+
+/// Checks one call. Those of one object must come in order.
+pub fn check(op: &Op, timeline: &Timeline, told: &mut Told, report: &mut Report) {
     let life = timeline.life(op.life);
+    let is_known_issue = !life.troubled_by(op.end) && tells_of_dead_mapper(op, timeline, told);
+    report.syncs_beside_dead_mappers += u64::from(is_known_issue);
     let mut judge = |promise, kept: bool| {
         if kept {
             report.kept(promise);
@@ -47,9 +54,8 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
     } else if op.answer == Answer::Failed(libc::ENOSPC) {
         let full = timeline.touches(op.start, op.end, |is| is == Condition::Full);
         judge(Promise::HonestEnospc, full && op.call != Call::Chore(Chore::Close));
-    } else if !life.troubled_by(op.end) {
-        let may_lack_stores = matches!(op.call, Call::Chore(Chore::SyncBeside(mapper)) if timeline.life(mapper).crashed_by(op.end));
-        judge(Promise::NoError, !op.failed() || may_lack_stores && op.answer == Answer::Failed(libc::EIO));
+    } else if !life.troubled_by(op.end) && !is_known_issue {
+        judge(Promise::NoError, !op.failed());
     }
 
     if let (Answer::Failed(errno), true) = (&op.answer, life.crashed_by(op.end)) {
@@ -80,6 +86,16 @@ pub fn check(op: &Op, timeline: &Timeline, report: &mut Report) {
         report.longest_bystander_wait = report.longest_bystander_wait.max(wait);
     }
     report.longest_wait = report.longest_wait.max(wait);
+}
+
+/// A known shortfall of F1: a mapper's death fails one sync of its file through each descriptor that was open then.
+fn tells_of_dead_mapper(op: &Op, timeline: &Timeline, told: &mut Told) -> bool {
+    let Call::Chore(Chore::SyncBeside { mapper, opened }) = op.call else { return false };
+    let mapper = timeline.life(mapper);
+    op.answer == Answer::Failed(libc::EIO)
+        && mapper.crashed_by(op.end)
+        && [mapper.exited, mapper.recovered].into_iter().flatten().all(|gone| opened <= gone)
+        && told.insert((op.object, opened))
 }
 
 /// Whether the call only deletes or looks.

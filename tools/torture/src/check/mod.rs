@@ -60,8 +60,9 @@ pub fn check(dir: &Path, timeline: &Timeline) -> Result<Report> {
 /// Checks calls that are sorted by object and then by starting time.
 fn check_ops(ops: &[Op], timeline: &Timeline, report: &mut Report) {
     report.calls += ops.len() as u64;
+    let mut told = call::Told::new();
     for op in ops {
-        call::check(op, timeline, report);
+        call::check(op, timeline, &mut told, report);
     }
     for ops in ops.chunk_by(|a, b| a.object == b.object) {
         match ops[0].object {

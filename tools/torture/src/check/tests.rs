@@ -321,6 +321,23 @@ fn a_crash_excuses_only_the_errors_of_a_dead_mount() {
 }
 
 #[test]
+fn a_dead_mapper_fails_one_sync_of_a_descriptor_that_was_open_and_that_is_reported() {
+    let sync = |opened| Chore(Chore::SyncBeside { mapper: LifeId(0), opened: opened * MILLI });
+    let (calm, eio) = (on(Object::Chores(0)), || Failed(libc::EIO));
+    let death = calm.crash(0, 10, 100);
+    let once = death.at(1, 200, sync(5), eio());
+    let report = once.at(1, 210, sync(6), eio()).report();
+    assert!(report.violated().is_empty() && report.observations(NoError) == 0, "{report}");
+    assert!(report.to_string().contains("KNOWN ISSUE: 2 syncs"), "{report}");
+
+    once.at(1, 210, sync(5), eio()).breaks(NoError);
+    death.at(1, 200, sync(150), eio()).breaks(NoError);
+    death.at(1, 7, sync(5), eio()).breaks(NoError);
+    death.at(1, 200, sync(5), Failed(libc::ESTALE)).breaks(NoError);
+    calm.crash(2, 10, 100).at(1, 200, sync(5), eio()).breaks(NoError);
+}
+
+#[test]
 fn a_recovery_is_prompt_and_happens_once() {
     on(WORD).crash(0, 0, 31_000).breaks(Recovered);
     let remounted = |generation| {

@@ -18,7 +18,7 @@ use super::{Errand, Mount};
 use crate::history::{Answer, Call, Chore, MIXED, Stamp};
 use crate::pattern::{Family, Pattern, WORD_BYTES};
 use crate::promise::Promise;
-use crate::timeline::{LifeId, Micros};
+use crate::timeline::Micros;
 
 const LIMIT_BYTES: usize = MAPPED_BYTES;
 const TURNS: usize = 30;
@@ -37,9 +37,9 @@ struct Player<'a> {
 }
 
 impl<'a> Player<'a> {
-    fn new(client: &'a mut Client, file: File, mapper: &Mapper, partner: LifeId) -> Step<Self> {
+    fn new(client: &'a mut Client, file: File, mapper: &Mapper, sync: Chore) -> Step<Self> {
         let mapping = client.chore(Chore::Map, || mapper.map(&file))?;
-        Ok(Self { client, file, mapping, sync: Chore::SyncBeside(partner) })
+        Ok(Self { client, file, mapping, sync })
     }
 
     /// Some bytes below `end`: whole pages or not, few or many.
@@ -152,13 +152,12 @@ impl Client {
 
     /// Takes turns with `partner`, with a call of `rest` after each.
     pub fn duet(&mut self, partner: &mut Client, mapper: &Mapper, rest: impl Fn()) -> Step {
+        let sync = Chore::SyncBeside { mapper: partner.life, opened: self.load.clock.now() };
         self.with_new_file(|client, path, file| {
+            let their_sync = Chore::SyncBeside { mapper: client.life, opened: client.load.clock.now() };
             let theirs = partner.open(path, OFlags::RDWR)?;
-            let lives = [client.life, partner.life];
-            let (mut writer, mut reader) = (
-                Player::new(client, file, mapper, lives[1])?,
-                Player::new(partner, theirs, mapper, lives[0])?,
-            );
+            let (mut writer, mut reader) =
+                (Player::new(client, file, mapper, sync)?, Player::new(partner, theirs, mapper, their_sync)?);
             let mut due = Vec::new();
             for _ in 0..TURNS {
                 let (mut changes, mut resized) = (Vec::new(), false);

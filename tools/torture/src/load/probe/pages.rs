@@ -21,6 +21,8 @@ struct Hold {
     side: usize,
     file: File,
     mapping: Mapping,
+    /// What its syncs are recorded as.
+    sync: Chore,
 }
 
 impl Probe<'_> {
@@ -50,9 +52,11 @@ impl Probe<'_> {
 
     fn hold(&mut self, side: usize) -> Played<Hold> {
         let name = NAMES[self.rng().random_range(0..2)];
+        let other = &self.sides[1 - side].0;
+        let sync = Chore::SyncBeside { mapper: other.life, opened: other.load.clock.now() };
         let file =
             self.call(side, &format!("open and map {name}"), |dir| open_at(dir, name, OFlags::RDWR))?;
-        Ok(Hold { side, mapping: self.map(side, &file)?, file })
+        Ok(Hold { side, mapping: self.map(side, &file)?, file, sync })
     }
 }
 
@@ -65,16 +69,14 @@ pub fn share(probe: &mut Probe) -> Played {
     let sides = [0, probe.rng().random_range(0..2), 1];
     let roles = [STORES, WRITES, probe.rng().random_range(READS..=STORES)];
     let holds = [probe.hold(sides[0])?, probe.hold(sides[1])?, probe.hold(sides[2])?];
-    let lives = [0, 1].map(|side| probe.sides[side].0.life);
     probe.race(&format!("each sets its bytes to its role, of {roles:?}"), &sides, |racer| {
-        let (Hold { file, mapping, .. }, role) = (&holds[racer.index], roles[racer.index]);
-        let sync = Chore::SyncBeside(lives[1 - sides[racer.index]]);
+        let (Hold { file, mapping, sync, .. }, role) = (&holds[racer.index], roles[racer.index]);
         for offset in (racer.index..CONTESTED_BYTES).step_by(3) {
             let syncs = racer.client.rng.random_ratio(1, 4);
             match role {
                 READS => drop(racer.call("read", |dir| read_once(&open_at(dir, FILE, OFlags::RDONLY)?, 1))?),
                 WRITES => racer.call("write", |_| file.write_all_at(&[role], offset as u64))?,
-                _ if syncs => racer.client.chore(sync, || mapping.store(offset, &[role]))?,
+                _ if syncs => racer.client.chore(*sync, || mapping.store(offset, &[role]))?,
                 _ => racer.client.chore(Chore::Map, || mapping.store_unsynced(offset, &[role]))?,
             }
         }
