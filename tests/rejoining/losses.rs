@@ -2,12 +2,13 @@
 
 use std::fs::File;
 use std::os::unix::fs::FileExt;
+use std::time::Duration;
 
 use allmend_env::known_bug;
 
 use super::jobs::loser;
 use super::rig::{Fault, Job, NO_COMMITS, Rig, mounts, node_of};
-use crate::common::{Farm, wait_until};
+use crate::common::{Farm, Signal, wait_for, wait_until};
 
 /// For a job that leaves its last word to a process that it does not wait for.
 fn expect_of_daemon(job: &Job, line: &str) {
@@ -239,6 +240,20 @@ fn what_a_job_has_written_to_its_output_is_kept_though_it_makes_no_further_call(
 }
 
 #[test]
+fn so_it_is_if_the_file_has_become_its_output_between_two_writes() {
+    let rig = Rig::new(&["--confirm-within", "1h"]);
+    let (node, before) = (node_of(&rig.node(0)).as_raw_nonzero(), mounts(&rig.node(0)));
+    let script = format!(
+        "fd = os.open('frame', os.O_WRONLY | os.O_CREAT); os.write(fd, b'pix')
+os.dup2(fd, 1); os.close(fd); os.write(1, b'els'); os.kill({node}, 9)"
+    );
+    rig.start_job(0, &script).wait();
+    wait_until("the successor", || mounts(&rig.node(0)) > before);
+    assert_eq!(rig.get("frame"), "pixels");
+    rig.finish();
+}
+
+#[test]
 fn a_script_that_has_lost_its_lock_runs_no_step_as_another_user() {
     for step in ["{su}; exit $?", "exec {su}", "timeout 60 {su}"] {
         let rig = Rig::new(&[]);
@@ -394,9 +409,8 @@ fn but_does_not_fail_for_a_mapper_that_had_given_up_its_pages() {
     }
 }
 
-#[test]
-fn lmdb_keeps_the_last_commit_of_a_node_that_has_died() {
-    const LMDB: &str = "from ctypes import *
+/// Opens a database. `add` commits a key, and returns how many there are.
+const LMDB: &str = "from ctypes import *
 lib, env, txn, table = CDLL('liblmdb.so.0'), c_void_p(), c_void_p(), c_uint()
 def call(name, *arguments): assert getattr(lib, 'mdb_' + name)(*arguments) == 0, name
 def add(key):
@@ -405,28 +419,96 @@ def add(key):
     call('put', txn, table, item, item, 0); call('stat', txn, table, stat); call('txn_commit', txn)
     return stat[4]
 call('env_create', byref(env)); call('env_open', env, b'.', 0, 0o644); pause()";
-    known_bug("a-futex-was-woken-on-one-node-only", "keys: 1", || {
-        let rig = Rig(Farm::new(3));
-        let survivor = rig.start_job(
-            1,
-            &format!(
-                "{LMDB}
-try: keys = add(b'second')
+
+/// A write-back that had begun and was held would stop a job at its next store to that page.
+fn hold_background_saves(rig: &Rig) {
+    rig.set_failpoints("fuse.stores.before_round hold");
+    rig.node(0).wait_for_failpoint("fuse.stores.before_round");
+}
+
+/// Kills node 0 right after the `last_act` of a user of LMDB there. Returns one on node 1, which then adds a key.
+fn survivor_of_lmdb(rig: &Rig, last_act: &str) -> Job {
+    let script = "try: keys = add(b'second')
 except AssertionError: keys = add(b'second')  # Its first sync may report the death.
-say(f'keys: {{keys}}')"
-            ),
-        );
-        survivor.wait_for_log("at half");
-        let victim = rig.job(&format!("{LMDB}; add(b'first'); pause('committed')"));
-        // A write-back that has begun and is held would stop the victim at its next store to that page.
-        rig.set_failpoints("fuse.stores.before_round hold");
-        rig.node(0).wait_for_failpoint("fuse.stores.before_round");
-        victim.go("half");
-        victim.wait_for_log("at committed");
-        rig.node(0).kill();
-        survivor.expect(&["keys: 2"]);
+say(f'keys: {keys}')";
+    let survivor = rig.start_job(1, &format!("{LMDB}\n{script}"));
+    survivor.wait_for_log("at half");
+    let victim = rig.job(&format!("{LMDB}; {last_act}; pause('done')"));
+    hold_background_saves(rig);
+    victim.go("half");
+    victim.wait_for_log("at done");
+    rig.node(0).kill();
+    survivor.go("half");
+    survivor
+}
+
+/// Returns whether `job` has ended, or else once it sleeps on a mutex.
+fn ends_without_waiting(job: &Job) -> bool {
+    wait_for("it to end or to sleep", || {
+        let call = std::fs::read_to_string(format!("/proc/{}/syscall", job.pid())).unwrap_or_default();
+        let sleeps = call.starts_with(&format!("{} ", libc::SYS_futex));
+        job.exit_status().map(|_| true).or(sleeps.then_some(false))
+    })
+}
+
+#[test]
+fn lmdb_keeps_the_last_commit_of_a_node_that_has_died() {
+    let rig = Rig(Farm::new(3));
+    let survivor = survivor_of_lmdb(&rig, "add(b'first')");
+    // That it may wait is the next test's bug.
+    let has_added = ends_without_waiting(&survivor);
+    match has_added {
+        true => survivor.expect(&["keys: 2"]),
+        false => survivor.signal(Signal::KILL),
+    }
+    survivor.wait();
+    let newcomer = rig.start_job(1, &format!("{LMDB}; say(add(b'third'))"));
+    newcomer.expect(&[if has_added { "3" } else { "2" }]);
+    rig.finish();
+}
+
+#[test]
+fn lmdb_gets_the_mutex_of_a_node_that_has_died() {
+    known_bug("a-futex-was-woken-on-one-node-only", "it waits for the dead", || {
+        let rig = Rig(Farm::new(3));
+        let last_act = "call('txn_begin', env, None, 0, byref(txn)); call('env_sync', env, 1)";
+        let survivor = survivor_of_lmdb(&rig, last_act);
+        let ends =
+            ends_without_waiting(&survivor) || survivor.wait_for_exit(Duration::from_secs(2)).is_some();
+        assert!(ends, "it waits for the dead");
+        survivor.expect(&["keys: 1"]);
         rig.finish();
     });
+}
+
+#[test]
+fn a_sync_saves_its_callers_stores_to_memory_that_it_shares_with_another_node() {
+    let rig = Rig(Farm::new(3));
+    rig.put("memory", "old");
+    let sharer = File::open(rig.path(1, "memory")).unwrap();
+    hold_background_saves(&rig);
+    let _job = rig.job(&format!("{SHARER}; os.fsync(os.open('data', os.O_CREAT)); pause()"));
+    rig.node(0).kill();
+    assert_eq!(rig.get("memory"), "new");
+    drop(sharer);
+    rig.finish();
+}
+
+const SHARER: &str = "fd = os.open('memory', os.O_RDWR); pages = mmap.mmap(fd, 0)
+fcntl.lockf(fd, fcntl.LOCK_SH); pages.write(b'new')";
+
+#[test]
+fn but_waits_for_no_other_jobs_memory() {
+    let rig = Rig(Farm::new(3));
+    rig.put("memory", "old");
+    let sharer = File::open(rig.path(1, "memory")).unwrap();
+    rig.set_failpoints("fuse.write_mapped.before_write hold");
+    let job = rig.job(&format!("{SHARER}; pause()"));
+    let stranger = rig.job("os.fsync(os.open('data', os.O_CREAT)); pause()");
+    rig.set_failpoints("");
+    [job, stranger].iter().for_each(|job| job.expect(&[]));
+    drop(sharer);
+    rig.finish();
 }
 
 #[test]

@@ -232,7 +232,8 @@ pub trait Kernel {
         Box::pin(async { Some(true) })
     }
 
-    /// Whether `thread`, which is asking for a lock on the file with the number `ino`, is seen to have that file open still.
+    /// Whether `thread`, which is waiting for a reply, is seen to have the file with the number `ino` open. In an `fcntl`,
+    /// only the descriptor of that call counts.
     fn keeps_descriptor(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }

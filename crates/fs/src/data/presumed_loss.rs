@@ -59,7 +59,7 @@ impl Fs {
         Ok(())
     }
 
-    /// Whether [`Fs::unmapped`] has anything to do.
+    /// Whether another node could miss stores to `file` if this one died. Only then has [`Fs::unmapped`] anything to do.
     pub fn presumes_loss(&self, file: FileId) -> bool {
         self.inodes.borrow().get(&file).is_some_and(|inode| inode.presumes_loss.get())
     }
