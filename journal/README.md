@@ -540,6 +540,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A second link of an `O_TMPFILE` said `ENOENT`](bugs/a-second-link-of-an-unnamed-file-failed.md)
 - [A writer of LMDB slept for ever](bugs/a-futex-was-woken-on-one-node-only.md)
 - [A file that had become a standard output was not confirmed](bugs/a-new-output-was-not-confirmed.md)
+- [A worker went on after losing stores that it had made through an overlay](bugs/an-overlays-worker-was-not-barred.md)
 - [A rename that failed detached the mounts in its target](bugs/a-failed-rename-detached-mounts.md)
 - [Renaming a directory to its own name said `ENOTEMPTY`](bugs/a-rename-to-its-own-name-said-enotempty.md)
 - [Two short cuts in a hot directory skipped checks](bugs/a-hot-directory-skipped-checks.md)

@@ -607,3 +607,41 @@ fn an_fsync_of_a_directory_covers_the_names_of_a_node_that_has_died() {
         rig.finish();
     });
 }
+
+/// A launcher maps `frame` in an overlay, and leaves it to a worker in another session. That loses its stores.
+fn lose_stores_in_an_overlay(lower_file: &str) {
+    let rig = Rig::new(&[]);
+    rig.shell(&format!(
+        "mkdir 0/lower 0/upper 0/work ../merged; touch 0/lower/{lower_file}
+        mount -t overlay none ../merged -o lowerdir=0/lower,upperdir=0/upper,workdir=0/work,index=off"
+    ));
+    let job = rig.job(&format!(
+        "ended, running = os.pipe()
+if os.fork(): os.close(running); os.read(ended, 1); os._exit(0)  # The agent.
+os.setsid(); launcher = os.getpid()
+fd = os.open({:?}, os.O_RDWR | os.O_CREAT); os.write(fd, b'old'); pages = mmap.mmap(fd, 0)
+if os.fork(): os._exit(0)
+while os.getppid() == launcher: time.sleep(0.005)
+os.setsid(); pages.write(b'new'); pause(); attempt('daemon', lambda: put('done'))",
+        rig.dir().join("merged/frame"),
+    ));
+    rig.replace_node(Fault::Kill, || {});
+    job.go("half");
+    wait_until("the worker to end", || {
+        rig.shell("if umount ../merged 2> /dev/null; then printf gone; fi") == "gone"
+    });
+    job.expect(&["daemon: EIO"]);
+    rig.finish();
+}
+
+#[test]
+fn a_worker_is_barred_that_has_inherited_a_mapping_through_an_overlay() {
+    lose_stores_in_an_overlay("scene");
+}
+
+#[test]
+fn so_it_is_if_the_overlay_has_copied_that_file_up() {
+    allmend_env::known_race("an-overlays-worker-was-not-barred", "daemon: done", || {
+        lose_stores_in_an_overlay("frame")
+    });
+}
