@@ -178,6 +178,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A change that was under way at a takeover failed its job](bugs/a-change-under-way-failed-its-job.md)
 - [A takeover with many open files stopped every call for tens of seconds](bugs/a-takeover-of-many-files-was-slow.md)
 - [After a kill in a directory's rename, `..` led to its old parent](bugs/a-half-made-rename-left-the-old-parent.md)
+- [A killed mover left a directory its old parent for good](bugs/a-killed-mover-left-the-old-parent.md)
 - [Before Linux 6.9, a kill could leave a gap in a job's output](bugs/a-just-read-write-left-a-gap.md)
 - [The first write of many segments after a takeover was torn](bugs/a-write-was-torn-after-a-takeover.md)
 - [A dead node's thread cleared a page that its successor had filled](bugs/a-dead-nodes-thread-cleared-a-page.md)

@@ -15,14 +15,14 @@ fn expect_nothing_left(rig: Rig) {
 }
 
 /// Kills `process`, and waits until it has closed its files. It is not reaped.
-fn kill_unreaped(process: u32) {
+pub fn kill_unreaped(process: u32) {
     kill_process(Pid::from_raw(process as i32).unwrap(), Signal::KILL).unwrap();
     let status = || std::fs::read_to_string(format!("/proc/{process}/status")).unwrap();
     wait_until("its end", || status().contains("(zombie)"));
 }
 
 /// Kills node 0, and keeps its successor from the disk while `meanwhile` runs.
-fn without_a_node(rig: &Rig, meanwhile: impl FnOnce()) {
+pub fn without_a_node(rig: &Rig, meanwhile: impl FnOnce()) {
     let (mount, path) = (rig.node(0), [disk_path(0)]);
     let first = node_of(&mount);
     rig.end_node(Fault::Kill, || rig.cut(&[(&path, &path)]));

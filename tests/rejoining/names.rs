@@ -1,5 +1,6 @@
 //! A successor takes back the names that its predecessor has let the kernel trust.
 
+use super::descriptors::{kill_unreaped, without_a_node};
 use super::rig::{Fault, Job, Rig};
 use crate::common::{keeps_absences, wait_until};
 
@@ -84,5 +85,19 @@ fn one_whose_rename_stays_in_doubt_does_not_lead_to_its_old_parent() {
     });
     job.wait();
     assert!(job.log().ends_with("\ny\n"), "{}", job.log());
+    rig.finish();
+}
+
+#[test]
+fn nor_does_one_whose_mover_is_killed_while_there_is_no_node() {
+    let rig = Rig::new(&[]);
+    rig.shell("cd 1; mkdir -p x/shot y; for dir in x y; do printf $dir > $dir/which; done");
+    let job = rig.job("os.chdir('x/shot'); pause(); say(get('../which'))");
+    let mover = rig.job("pause(); os.rename('x/shot', 'y/shot')");
+    rig.set_failpoints("fs.move.before_announcing hold");
+    mover.go("half");
+    rig.node(0).wait_for_failpoint("fs.move.before_announcing");
+    without_a_node(&rig, || kill_unreaped(mover.pid()));
+    job.expect(&["y"]);
     rig.finish();
 }

@@ -321,6 +321,13 @@ fn an_smb_client_deletes_no_file_but_the_one_that_it_has_open() {
 }
 
 #[test]
+fn he_can_delete_a_file_whose_old_version_he_has_open() {
+    allmend_env::known_bug("samba-deleted-a-newer-file", "the new file has stayed", || {
+        expect_guarded(Gateway::samba, "deletes_new")
+    });
+}
+
+#[test]
 fn an_smb_client_renames_and_deletes_a_link_but_not_one_that_has_replaced_its_file() {
     expect_guarded(Gateway::samba, "deletes_links");
 }

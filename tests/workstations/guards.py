@@ -228,6 +228,15 @@ def deletes():
         assert (node / name).exists() == is_replaced, name
 
 
+def deletes_new():
+    client = Smb(server)
+    make("scene", 0, 0, 0o666)
+    client.share.create("scene", DesiredAccess=0x80000000, ShareAccess=7, CreateDisposition=1)
+    make("draft", 0, 0, 0o666).rename(node / "scene")
+    works(client.unlink, "scene")
+    assert not (node / "scene").exists(), "the new file " + "has stayed"
+
+
 def deletes_links():
     client = Smb(server)
     for name in ["v1", "scene"]:

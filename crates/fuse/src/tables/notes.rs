@@ -35,6 +35,8 @@ pub enum Note {
     Closes,
     /// The directories whose dentries may be elsewhere than their records say.
     Strays,
+    /// The directories whose records the latest renames have changed, each after the number of its request.
+    Renamed,
     /// A request with this number, which the kernel cannot send again.
     Request(u64),
 }
@@ -48,6 +50,7 @@ impl Note {
             Self::Bequest => 2,
             Self::Closes => 3,
             Self::Strays => 8,
+            Self::Renamed => 10,
             Self::Request(unique) => Self::FIRST_REQUEST + unique,
         }
     }

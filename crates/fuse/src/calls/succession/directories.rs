@@ -10,8 +10,9 @@ use std::time::Duration;
 use allmend_env::{sleep, spawn};
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
+use zerocopy::IntoBytes;
 
-use super::Succession;
+use super::{RESENT, Succession};
 use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
 use crate::calls::following::Cause;
@@ -19,7 +20,7 @@ use crate::calls::moves::can_move;
 use crate::calls::names::take_rename;
 use crate::protocol::abi::NodeId;
 use crate::protocol::request::Request;
-use crate::tables::Note;
+use crate::tables::{Note, Tables};
 
 /// So many directories are caught up on in each step, which makes 400 a second.
 const IN_A_STEP: usize = 8;
@@ -64,13 +65,19 @@ impl Adapter {
         }
     }
 
+    /// Must come before `rename` gives `inode` its new name. If its caller is killed, no successor may get to see the request.
+    pub(in crate::calls) fn note_renaming(&self, inode: &Inode, rename: &Request) {
+        let Some(succession) = self.succession.get().filter(|_| can_move(inode)) else { return };
+        let mut renamed = unanswered_renames(&succession.tables);
+        renamed.push([rename.header.unique & !RESENT, inode.id.0]);
+        succession.tables.write_note(Note::Renamed, renamed.as_bytes());
+    }
+
     /// For a `rename` that an earlier process had begun. It may have reached the tables, and has not reached the kernel.
     pub(super) fn follow_half_made(&self, rename: &Request) {
         let Ok((names, _)) = take_rename(&mut rename.clone()) else { return };
         let moved = names.map(|name| self.cache.inodes.borrow().called(&name).cloned());
-        let mut strays = self.succession().tables.note(Note::Strays);
-        strays.extend(moved.iter().flatten().flat_map(|inode| inode.id.0.to_ne_bytes()));
-        self.succession().tables.write_note(Note::Strays, &strays);
+        add_strays(&self.succession().tables, moved.iter().flatten().map(|inode| inode.id.0));
         self.follow_noted_strays();
     }
 
@@ -89,6 +96,26 @@ impl Adapter {
             }
         });
     }
+}
+
+impl Succession {
+    /// Takes the directories of the last node's unanswered renames for strays. Their marks must still be there.
+    pub(super) fn inherit_renames(&self) {
+        add_strays(&self.tables, unanswered_renames(&self.tables).into_iter().map(|[_, inode]| inode));
+    }
+}
+
+/// The part of [`Note::Renamed`] whose requests still have their marks.
+fn unanswered_renames(tables: &Tables) -> Vec<[u64; 2]> {
+    let noted = tables.note(Note::Renamed);
+    let pairs = noted.as_chunks::<16>().0.iter().map(|pair| -> [u64; 2] { zerocopy::transmute!(*pair) });
+    pairs.filter(|[unique, _]| tables.begun.records().any(|mark| mark.get(0) == *unique)).collect()
+}
+
+fn add_strays(tables: &Tables, inodes: impl Iterator<Item = u64>) {
+    let mut strays = tables.note(Note::Strays);
+    strays.extend(inodes.flat_map(u64::to_ne_bytes));
+    tables.write_note(Note::Strays, &strays);
 }
 
 fn is_unheeded(inode: &Inode) -> bool {

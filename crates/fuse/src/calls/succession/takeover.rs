@@ -74,6 +74,7 @@ impl Adapter {
             return Err("the kernel had more than the tables could hold".into());
         }
         let unanswered = FxHashSet::from_iter(unanswered.iter().map(|unique| unique & !RESENT));
+        succession.inherit_renames();
         succession.inherit_marks(&unanswered);
         let mut open = FxHashMap::<NodeId, Vec<Descriptor>>::default();
         let recorded = Vec::from_iter(succession.descriptors.borrow().values().copied());
