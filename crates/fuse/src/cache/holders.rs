@@ -17,10 +17,6 @@ const FORGETTING: Duration = Duration::from_millis(20);
 const PAUSE_PER_SEARCH: u32 = 10;
 const PAUSE_MAX: Duration = Duration::from_millis(300);
 
-/// A search that outlasts that limit would run most of the time. After one, directories wait out the whole pause, up to this long.
-/// They cause most searches, since the kernel keeps one for the names that it has cached below it, and they take little space.
-const REST_MAX: Duration = Duration::from_secs(10);
-
 /// The last search, which answers all who had asked before it began.
 #[derive(Default)]
 pub struct Holders(tokio::sync::Mutex<Search>);
@@ -29,7 +25,6 @@ pub struct Holders(tokio::sync::Mutex<Search>);
 struct Search {
     began: Instant,
     next_at: Instant,
-    rests_until: Instant,
     found: BTreeSet<u64>,
 }
 
@@ -54,23 +49,13 @@ impl Cache {
         if files.is_empty() {
             return files;
         }
-        let asked_at = now();
-        let removed_by = |file: &FileId| self.file(*file).map(|it| *it.sought_since.get_or_init(|| asked_at));
-        let mut last = self.holders.0.lock().await;
+        let (asked_at, mut last) = (now(), self.holders.0.lock().await);
         if last.began <= asked_at {
-            if now() < last.rests_until && files.iter().all(|file| file.is_directory()) {
-                // One that has not been sought yet counts as held, and so it is asked about again.
-                files
-                    .retain(|dir| removed_by(dir) >= Some(last.began) || last.found.contains(&dir.block().0));
-                return files;
-            }
             sleep_until(last.next_at).await;
-            let began = now();
             failpoint("fuse.holders.search").await;
-            let (found, took) = (self.kernel.held_files().await, began.elapsed());
-            let pause = took * PAUSE_PER_SEARCH;
-            let rest = if took > PAUSE_MAX { REST_MAX.min(pause) } else { Duration::ZERO };
-            *last = Search { began, next_at: now() + PAUSE_MAX.min(pause), rests_until: now() + rest, found };
+            let (began, found) = (now(), self.kernel.held_files().await);
+            *last =
+                Search { began, next_at: now() + PAUSE_MAX.min(began.elapsed() * PAUSE_PER_SEARCH), found };
         }
         files.retain(|file| last.found.contains(&file.block().0));
         files

@@ -104,8 +104,6 @@ pub struct File {
     pub(super) may_have_timeout: Cell<bool>,
     /// Of a directory, what makes its movers wait for this node.
     pub presence: OnceCell<Option<Rc<Presence>>>,
-    /// Of a removed directory, when the search for its holders was first put off.
-    pub(super) sought_since: OnceCell<allmend_env::Instant>,
 }
 
 impl Inode {
@@ -377,7 +375,6 @@ impl Inodes {
                 pages,
                 may_have_timeout,
                 presence,
-                sought_since: OnceCell::new(),
             })
         };
         self.last_id += 1;
