@@ -26,5 +26,3 @@ That has [since needed a majority](a-survey-assumed-that-nothing-changes.md), wh
 ## What is left
 
 Among more than 65 nodes, the judge may see only one of a node's few cut links, and evict the sounder end. For all to read all reports would take half a gigabyte at 1,024 nodes, so the judge would have to tell the two ends to call more.
-
-A connection whose first packet is lost is tried again after a second. So a cut of milliseconds, just as a node with `--rejoin` makes its first connections, can get it evicted early. The simulator showed that once. Dialling again sooner has not been tried.

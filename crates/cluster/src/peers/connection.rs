@@ -34,8 +34,31 @@ const HANDSHAKES_MAX: usize = SLOTS_MAX as usize + 256;
 const REDIAL_PAUSE_MIN: Duration = Duration::from_millis(1);
 const REDIAL_PAUSE_MAX: Duration = Duration::from_millis(200);
 
+/// How long a call goes unanswered before another is made beside it.
+const SECOND_CALL_AFTER: Duration = Duration::from_millis(50);
+
 /// An idle connection keeps no more buffer than this, since a node may have a thousand.
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
+
+/// Connects to `address`. TCP repeats a lost first packet only after a second, and by then a node that rejoins has been evicted.
+/// So other calls are made beside the first, one at a time, and each gets twice as long as the last.
+async fn open(address: SocketAddr, source: Option<IpAddr>) -> io::Result<Stream> {
+    let others = async {
+        let mut patience = SECOND_CALL_AFTER;
+        sleep(patience).await;
+        loop {
+            if let Ok(outcome) = timeout(patience, net::connect(address, source)).await {
+                return outcome;
+            }
+            patience *= 2;
+        }
+    };
+    tokio::select! {
+        biased;
+        outcome = net::connect(address, source) => outcome,
+        outcome = others => outcome,
+    }
+}
 
 impl Peers {
     /// Takes connections from peers and visitors, for as long as the node runs.
@@ -121,7 +144,7 @@ impl Peers {
         link.borrow_mut().tenant = Some((address, key));
         let timed_out = |_| io::Error::from(ErrorKind::TimedOut);
         let mut stream =
-            timeout(STALL, net::connect(address, self.source_for(address))).await.map_err(timed_out)??;
+            timeout(STALL, open(address, self.source_for(address))).await.map_err(timed_out)??;
         let keys = Keys { caller: self.me.key, answerer: key };
         let shake = handshake::call(&mut stream, &self.me.superblock, self.hello(), peer, Some(keys));
         let protocol = timeout(HANDSHAKE_TIMEOUT, shake).await.map_err(timed_out)??;

@@ -107,6 +107,21 @@ fn a_blip_of_the_whole_network_evicts_nobody_though_its_links_return_one_by_one(
 }
 
 #[test]
+fn a_cut_of_milliseconds_costs_a_joining_node_nothing() {
+    simulate(48, async || {
+        let nodes = pick(&[2, 3, 7]);
+        let farm = start(nodes, 1).await;
+        farm.mount(nodes);
+        sleep(ms(random() % 20)).await;
+        split(&farm, nodes, &[nodes]);
+        sleep(ms(pick(&[10, 30, 90]))).await;
+        sim::mend_all();
+        sleep(ms(5000)).await;
+        assert_eq!(farm.members().len(), nodes + 1);
+    });
+}
+
+#[test]
 fn a_node_that_rejoins_gets_all_of_a_raised_partition_after() {
     simulate(4, async || {
         let farm = start_with(4, Timing { partition_after: ms(30_000), ..Timing::default() }).await;
