@@ -25,6 +25,26 @@ The node first has its kernel drop those inodes, by `FUSE_NOTIFY_PRUNE`. Every h
 
 Before Linux 6.18 there is no such notification, and a node searches as before. With one node on a machine, that takes up to a tenth of a core.
 
+## Under `torture`
+
+[The hour of faults](../checks/the-hour-after-f300ff80.md) was still slow. Profiles of its load, on three cores beside compilers, gave these shares to the threads that search (one run each):
+
+| | `c7713e51` | `bc043f5e` |
+|---|---|---|
+| 8 nodes, which both kept 4,000 calls a second | 2% | 13% |
+| 16 overloaded nodes beside 1,000 idle processes | 3%, at 3,221 calls a second | 24%, at 1,843 |
+
+So there is a cost that grows with the machine's processes. Roughly two thirds of it is this search, and the rest is [that for futexes](a-futex-was-woken-on-one-node-only.md#cost).
+
+On 6 nodes, 26 of the 28 files that were sought were directories which the kernel would not drop. On 16 overloaded ones, 32 of 53 would have gone with more time: their `FORGET` came after the 20 ms.
+So load caused searches, and those caused load. The node now asks its kernel up to five times before it searches. That makes the answer about a held file 80 ms later.
+
+## What is left
+
+A directory that the kernel keeps still starts a search, most likely because of the names that are cached below it. Both searches take a larger share of a core once they outlast the limits of their pauses. Those limits keep a holder's file and bound a wake-up, so they stay.
+
+Tried and reverted: after a slow search, count directories as held, and answer the next question by whatever search has run since. A sweep also asks about directories that still have a name, and such a one can gain a holder after that search.
+
 ## Test
 
-`a_removed_file_that_was_only_cached_starts_no_search_for_its_holders`, in `tests/coherence/removing.rs`.
+`a_removed_file_that_was_only_cached_starts_no_search_for_its_holders` and `nor_does_one_that_the_kernel_forgets_a_moment_late`, in `tests/coherence/removing.rs`.

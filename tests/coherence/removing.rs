@@ -345,6 +345,29 @@ fn a_removed_file_that_was_only_cached_starts_no_search_for_its_holders() {
 }
 
 #[test]
+fn nor_does_one_that_the_kernel_forgets_a_moment_late() {
+    if !crate::common::has_linux([6, 18]) {
+        return allmend_env::skipped("a kernel drops inodes on request from Linux 6.18");
+    }
+    let farm = Farm::new(2);
+    let passes = |step| farm.node(1).log().matches(&format!("failpoint fuse.holders.{step}")).count();
+    for _ in 0..4 {
+        farm.shell("echo pixels > 0/frame");
+        let place = sys::open(farm.path(1, "frame"), OFlags::PATH | OFlags::CLOEXEC, 0.into()).unwrap();
+        let prunes = passes("pruned");
+        farm.node(1).set_failpoints("fuse.holders.pruned hold\nfuse.holders.search sleep:1");
+        fs::remove_file(farm.path(0, "frame")).unwrap();
+        wait_until("the kernel to have kept it", || passes("pruned") > prunes);
+        drop(place);
+        farm.node(1).set_failpoints("fuse.holders.search sleep:1");
+        wait_until("the file to be freed", || farm.node(0).counter("/fs/orphans") == 0);
+    }
+    let searches = passes("search");
+    assert!(searches <= 2, "{searches} searches for 4 files");
+    farm.finish();
+}
+
+#[test]
 fn a_working_directory_that_another_node_removes_stays_until_its_job_ends_though_it_is_watched() {
     let farm = Farm::new(2);
     fs::create_dir(farm.path(0, "dir")).unwrap();

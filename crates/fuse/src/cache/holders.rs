@@ -10,8 +10,10 @@ use allmend_format::FileId;
 use super::Cache;
 use crate::Notification;
 
-/// The time for a dropped inode's `FORGET` to be read. One that comes later only costs a search.
+/// The time for a dropped inode's `FORGET` to be read, and how often that is given. On a busy machine it comes late, and a search
+/// would make the machine busier.
 const FORGETTING: Duration = Duration::from_millis(20);
+const PRUNES_MAX: usize = 5;
 
 /// A search looks at every descriptor of the machine. The pause after it is so many times as long, up to a limit.
 const PAUSE_PER_SEARCH: u32 = 10;
@@ -34,13 +36,15 @@ impl Cache {
         let inodes_of = |file: &FileId| self.file(*file).into_iter().flat_map(|file| file.inodes());
         let is_open = |file: &mut FileId| inodes_of(file).any(|inode| inode.opens.get() > 0);
         let mut held = Vec::from_iter(files.extract_if(.., is_open));
-        let inodes = Vec::from_iter(files.iter().flat_map(inodes_of).map(|inode| inode.id));
-        if !inodes.is_empty() {
-            if self.kernel.notify(Notification::Prune(inodes)).await {
-                sleep(FORGETTING).await;
+        for _ in 0..PRUNES_MAX {
+            let inodes = Vec::from_iter(files.iter().flat_map(inodes_of).map(|inode| inode.id));
+            if inodes.is_empty() || !self.kernel.notify(Notification::Prune(inodes)).await {
+                break;
             }
-            held.extend(self.search_for(files).await);
+            failpoint("fuse.holders.pruned").await;
+            sleep(FORGETTING).await;
         }
+        held.extend(self.search_for(files).await);
         held
     }
 
