@@ -202,6 +202,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An `fcntl` lock stayed after its job, whose descriptor had been closed during the wait](bugs/a-lock-outlived-a-close-during-its-wait.md)
 - [An O_PATH descriptor does not keep a file that another node removes](bugs/a-path-descriptor-loses-a-file-removed-elsewhere.md)
 - [The searches for holders of removed files starved a farm on one machine](bugs/searches-for-holders-starved-the-farm.md)
+- [`torture` stopped its own clients, and blamed the file system](bugs/torture-stopped-its-own-clients.md)
 - [A confirmed write used up the report of an earlier loss](bugs/a-confirmed-write-used-up-the-report-of-a-loss.md)
 - [A bad sector in the place of the table's copy kept spares from being taken](bugs/an-unused-sector-kept-spares-from-being-taken.md)
 - [A user who listened at another address stopped root's mount](bugs/a-listener-at-another-address-stopped-a-mount.md)
@@ -499,6 +500,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [Failovers cost the reservation](bugs/failovers-cost-the-reservation.md)
 - [A successor joined after 10 s, though no member had answered](bugs/a-successor-joined-after-a-timeout.md)
 - [A survey overlooked newcomers, and stood back for the dead](bugs/a-survey-overlooked-newcomers-and-the-dead.md)
+- [A cut of milliseconds got a joining node evicted](bugs/a-lost-first-packet-evicted-a-newcomer.md)
 - [A node that was a little slow was suspected and cleared for ever](bugs/a-slightly-slow-node-was-suspected-for-ever.md)
 - [An overloaded disk got healthy nodes fenced](bugs/an-overloaded-disk-got-nodes-fenced.md)
 - [A thousand nodes took a minute to leave, and suspected each other](bugs/a-farm-that-left-suspected-itself.md)

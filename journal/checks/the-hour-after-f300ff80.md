@@ -11,10 +11,10 @@ The program was a release build of `f300ff80` with [the fix of the searches for 
 | Longest wait | 10.28 s, and 3.83 s for files that the dead never touched |
 | The oldest unclosed write that a crash took back | 0.46 s |
 
-**It failed.** Eight of 336,524 calls on untouched files took over 2.5 s. The three that the report shows ended together, 8 s after a node was cut from the disk. A second node was suspected just as they began, and cleared itself.
-That is not traced. Every other promise that the run tried was kept: nothing was lost, no answer was stale, no survivor's call failed, and no healthy node was fenced.
+**It failed.** Eight of 336,524 calls on untouched files took over 2.5 s. The three that the report shows ended together, 8 s after a node was cut from the disk.
+[The rig had stopped all its clients](../bugs/torture-stopped-its-own-clients.md) for that time. Every other promise that the run tried was kept: nothing was lost, no answer was stale, no survivor's call failed, and no healthy node was fenced.
 
-The rate is a sixth of that on `6c2263db`, which had all 32 cores. Fewer cores may not explain all of that.
+The rate is a sixth of that on `6c2263db`, which had all 32 cores. Fewer cores do not explain all of that: [the nodes' searches of `/proc`](../bugs/searches-for-holders-starved-the-farm.md#under-torture) have a part in it.
 
 ## Ten minutes with `--rejoin`, on `af4a1b37`
 

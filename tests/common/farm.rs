@@ -11,10 +11,10 @@ use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use allmend_rig::network::{cut_command, keep_command};
-use allmend_rig::{Cluster, Launcher, clear_mounts};
+use allmend_rig::{Cluster, Launcher, clear_mounts, tethered};
 
 use super::network::{self, DISK_ADDRESS};
-use super::process::{FarmLauncher, tethered};
+use super::process::FarmLauncher;
 use super::{Node, PATIENCE, Process, Signal, hangs};
 
 /// A node that keeps its event loop busy for longer, and so would lose its lease, panics.

@@ -15,16 +15,6 @@ use rustix::thread::{UnshareFlags, move_into_link_name_space, unshare_unsafe};
 
 use super::{cores, in_parallel, wait_for};
 
-const TETHER: &str = "setpriv";
-
-/// A command that itself sees to it that `program` dies with the tests. Any other needs a `fork` for that,
-/// which takes up to a second in a process with a thousand busy threads.
-pub(super) fn tethered(program: &str) -> Command {
-    let mut command = Command::new(TETHER);
-    command.args(["--pdeathsig", "KILL", program]);
-    command
-}
-
 /// Starts the processes of the farm in `dir`.
 pub(super) struct FarmLauncher {
     pub dir: PathBuf,
@@ -49,10 +39,7 @@ impl Launcher for FarmLauncher {
         }
         let mut start = move || {
             move_into_link_name_space(File::open(format!("/proc/{neighbour}/ns/net"))?.as_fd(), None)?;
-            if command.get_program() != TETHER {
-                end_with_this_thread(&mut command);
-            }
-            allmend_rig::Process::start_as_is(&mut command, &log)
+            allmend_rig::Process::start_as_is(end_with_this_thread(&mut command), &log)
         };
         let (started, process) = channel();
         LAUNCHER.send(Box::new(move || _ = started.send(start()))).unwrap();

@@ -11,7 +11,7 @@ mod process;
 mod wait;
 
 pub use cluster::{Cluster, Launcher, MOUNTED, Program, clear_mounts, is_mounted};
-pub use process::{Process, child_of, end_with_this_thread, find_nodes};
+pub use process::{Process, child_of, end_with_this_thread, find_nodes, tethered};
 pub use wait::until;
 
 /// The variable that lets a node mount a disk which asks for no secret. Unlike the flag, older releases ignore it.

@@ -1,6 +1,7 @@
 //! Child processes that log to a file, and that outlive neither their handle nor the thread that started them.
 
 use std::collections::BTreeMap;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
@@ -21,6 +22,9 @@ const DYING_MAX: Duration = Duration::from_secs(5);
 
 /// What the node of a supervisor is called.
 const NODE_NAME: &str = "allmend-node";
+
+/// What starts a [`tethered`] program.
+const TETHER: &str = "setpriv";
 
 /// A child that is killed when this is dropped. Threads can share it.
 pub struct Process {
@@ -206,9 +210,20 @@ impl Drop for Process {
     }
 }
 
+/// A command that itself sees to it that `program` dies with the thread that starts it. Any other needs a `fork` for that,
+/// which can stop all threads of a large and busy process for seconds.
+pub fn tethered(program: impl AsRef<OsStr>) -> Command {
+    let mut command = Command::new(TETHER);
+    command.args(["--pdeathsig", "KILL"]).arg(program);
+    command
+}
+
 /// Has the process killed when the thread that starts it ends, even by `kill -9`.
 #[allow(unsafe_code)]
 pub fn end_with_this_thread(command: &mut Command) -> &mut Command {
+    if command.get_program() == TETHER {
+        return command;
+    }
     // SAFETY: the closure makes one system call and touches no memory.
     unsafe { command.pre_exec(|| Ok(set_parent_process_death_signal(Some(Signal::KILL))?)) }
 }

@@ -4,6 +4,7 @@
 //! recoveries, hung calls and Ctrl-C, and writes them in the timeline.
 
 mod disk;
+mod launcher;
 mod lives;
 mod node;
 mod volume;
@@ -24,6 +25,7 @@ use crate::load::{Client, Load, Mount, Step};
 use crate::options::Options;
 use crate::promise::Promise;
 use crate::timeline::{Clock, Condition, LifeId, Micros, Remark, Seconds, Spell, Timeline};
+use launcher::Forkless;
 use network::Network;
 use node::Node;
 pub use node::Threat;
@@ -37,7 +39,7 @@ pub struct Rig {
     pub timeline: Timeline,
     pub load: Arc<Load>,
     pub network: Network,
-    cluster: Cluster,
+    cluster: Cluster<Forkless>,
     dir: PathBuf,
     /// The lives whose processes have not been seen to end.
     running: BTreeMap<LifeId, Node>,
@@ -66,7 +68,7 @@ impl Rig {
             },
             load,
             network: Network::enter()?,
-            cluster: Cluster::new(Program { binary, logs: dir.join("logs") }, dir),
+            cluster: Cluster::new(Forkless(Program { binary, logs: dir.join("logs") }), dir),
             dir: dir.into(),
             running: BTreeMap::new(),
             status_read: 0,
