@@ -29,6 +29,7 @@ One of its twelve runs, with nodes of both releases, had a torn append on an old
 On `c7713e51` the test fails within 100 faults, since later jobs no longer succeed.
 
 **Two of the four runs failed at their end:** all three nodes were told to leave, and one was fenced as it did so. That is not traced.
+By reading, a leaver's heartbeats state the short patience of `--rejoin` until `begin_leaving`, and it need not write another before it stops beating. A stall of a third of a second would then get it fenced, as at any other time.
 
 The test first demanded that no job fail on a healthy node. SQLite did, since the first `fsync` of a file that has lost a write reports that on any node. The test now allows just that error, by SQLite's own log.
 
