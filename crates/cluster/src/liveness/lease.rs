@@ -130,7 +130,7 @@ impl Lease {
     /// fenced it, and renews the lease once the node knows what is still its own.
     pub async fn confirmed(&self) {
         let began = now();
-        while self.renewed_from.get() <= began {
+        while self.end() <= now() && self.renewed_from.get() <= began {
             self.renewal.notified().await;
         }
     }
