@@ -21,6 +21,12 @@ No time makes a receipt come in (`cache/receipts.rs`). It takes a sign from the 
 With [the next bug](a-sleeping-truncator-erased-a-store.md) mended too, 4 of 6,500 such seeds failed, where 7 of 1,500 had. Two of them ended in `EIO`, one was about an owner, and one in `SIGBUS`.
 There a notification and the node's look at its effect were both late, and the size was taken for raised. A look that gets no answer now counts only after ten seconds.
 
+### Across a takeover
+
+A review saw that a successor gave all of a dead node's replies 0.2 s. A writer that ran later still raised a size which the successor had put right.
+The inode's record now names the thread that has been sent a new size, until its receipt is in, and the successor takes that receipt over. The word was unused, so the layout is the same.
+A starved thread can now hold up the takeover, until it has run. `a_successor_believes_no_size_until_…` tests it against a model of the kernel: it has not been seen on a real mount.
+
 ## What was tried
 
 The rest is left as it was. A thread in another PID namespace cannot be looked at, and gets 0.2 s. A timeout that starts late can be ended only by the node, which may be dead by then.

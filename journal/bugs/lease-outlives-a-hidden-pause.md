@@ -24,6 +24,9 @@ It was taken out again, for two reasons.
   and the kernel could keep no name or attribute.
 - It does not end the stale answers. A load from a mapped page asks nobody, and the pages can be taken away only once the node runs and has heard of its fence.
 
+It was put back once more, in "Try again to have every lock wait for a fresh heartbeat", on the view that a fix may cost speed. The test below passed again.
+But of the file system's 469 tests only 176 had ended after 200 s, and 76 of those had failed. They were not looked at one by one. A mount whose every lock waits for a heartbeat is of no use to any farm, and the bug takes a rare kind of hypervisor. So it was undone.
+
 ## Test
 
 `a_node_whose_clock_stood_still_in_a_pause_gives_no_stale_answer`, in `crates/fs/tests/fs/open_bugs.rs`, is expected to fail.

@@ -23,7 +23,7 @@
 | A node's registration in a directory | It catches up by itself once registered. Until then it is [a slow node](getcwd-on-a-paused-node-shows-the-old-path.md). |
 | A killed caller's news | [Open.](killed-extension-is-announced-late.md) No call has succeeded. |
 | Other nodes to hear of a smaller size | [Open,](append-went-by-an-old-size.md) for an append's offset only. Without the limit it hung. |
-| A dead node's last replies, in a takeover | [Open.](a-thread-that-runs-late-undoes-news.md) The successor does not know their threads. |
+| A dead node's last replies, in a takeover | **[Fixed](a-thread-that-runs-late-undoes-news.md#across-a-takeover)** for a reply that changes a size. Open for any other, whose thread the successor does not know. |
 | A store past the end to be cleared | [Open,](a-store-past-the-end-entered-the-file.md) and now logged. The wait also runs out when a drop has cleared it, so an error would be false. |
 | An unheard watchdog | [Open.](../decisions/pages-of-a-dead-node.md) A machine without power never answers either. |
 | Writes, after a refused reset | [Open.](a-timeout-passed-for-proof-that-a-write-had-ended.md#what-is-left) |

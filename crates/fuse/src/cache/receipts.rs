@@ -20,6 +20,7 @@ use tokio::sync::Notify;
 use super::Cache;
 use crate::kernel::Posted;
 use crate::kernel::{Kernel, Sight, WAIT_FOR_UNSEEN};
+use crate::tables::inodes::InodeRecord;
 
 /// How long the node waits for something that may in turn be waiting for the node.
 pub(super) const WAIT_MAX: Duration = Duration::from_secs(1);
@@ -36,6 +37,8 @@ pub struct Receipt {
     arrival: Notify,
     /// Has the watchdog wait for the thread, until the receipt is in.
     pub(super) posted: Cell<Option<Posted>>,
+    /// Has a successor wait for it, until then.
+    record: Cell<Option<InodeRecord>>,
 }
 
 impl Receipt {
@@ -79,6 +82,12 @@ impl Receipt {
         }
     }
 
+    /// Notes in `record` that the reply changes that inode's size.
+    pub(super) fn put_on(&self, record: InodeRecord) {
+        record.set_resizer(self.thread);
+        self.record.set(Some(record));
+    }
+
     pub fn thread(&self) -> u32 {
         self.thread
     }
@@ -103,6 +112,7 @@ impl Receipt {
     fn arrive(&self) {
         self.due.set(Some(now()));
         self.posted.take();
+        self.record.take().filter(|it| it.resizer() == Some(self.thread)).inspect(|it| it.set_resizer(0));
         self.arrival.notify_waiters();
     }
 }
@@ -123,8 +133,8 @@ impl Awaited {
             true => Some(now()),
             false => (thread == 0).then(|| now() + WAIT_FOR_UNSEEN),
         };
-        let (rounds, has_left, arrival, posted) = Default::default();
-        let receipt = Rc::new(Receipt { thread, due: due.into(), rounds, has_left, arrival, posted });
+        let (rounds, has_left, arrival, posted, record) = Default::default();
+        let receipt = Rc::new(Receipt { thread, due: due.into(), rounds, has_left, arrival, posted, record });
         if awaited.len() == awaited.capacity() {
             awaited.retain(|_, receipt| receipt.upgrade().is_some_and(|receipt| !receipt.has_left()));
         }

@@ -42,6 +42,7 @@ impl Cache {
                     inode.size.may_become(size);
                     inode.size.mention(size);
                 }
+                self.inherit_resizer(&inode);
             }
             if record.may_have_pages() {
                 inode.filled.may_be_anything();

@@ -22,6 +22,8 @@ const PAGES: usize = 5;
 const FILE: usize = 6;
 const PARENT: usize = 8;
 const NAME: usize = 9;
+/// The thread that has yet to store a size which it was sent, if any. It has the inode's lock, so there is only one.
+const RESIZER: usize = WORDS - 3;
 /// The last thread that may still be clearing pages, if any, and in the next word from which size on.
 const TRUNCATOR: usize = WORDS - 2;
 
@@ -48,6 +50,7 @@ impl Tables {
         let (mode, owner) = (pair(told.rdev, told.mode), pair(told.uid, told.gid));
         let record = InodeRecord(self.inodes.add(&[id.0, 1, mode, owner, told.size, 0, first, second, 0, 0]));
         record.clear_truncator();
+        record.set_resizer(0);
         record
     }
 
@@ -135,11 +138,19 @@ impl InodeRecord {
     pub fn set_name(self, parent: NodeId, name: &[u8]) {
         self.clear_name();
         self.0.set(PARENT, parent.0);
-        self.0.set_bytes(NAME, name.get(..name.len().min(8 * (TRUNCATOR - NAME - 1))).unwrap_or_default());
+        self.0.set_bytes(NAME, name.get(..name.len().min(8 * (RESIZER - NAME - 1))).unwrap_or_default());
     }
 
     pub fn clear_name(self) {
         self.0.set(NAME, 0);
+    }
+
+    pub fn resizer(self) -> Option<u32> {
+        Some(self.0.get(RESIZER) as u32).filter(|thread| *thread != 0)
+    }
+
+    pub fn set_resizer(self, thread: u32) {
+        self.0.set(RESIZER, thread.into());
     }
 
     pub fn truncator(self) -> Option<(u32, u64)> {

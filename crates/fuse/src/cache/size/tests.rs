@@ -14,6 +14,7 @@ use crate::handshake::Features;
 use crate::kernel::{Credentials, Kernel, Rights, Sight, Walker};
 use crate::protocol::abi::{Attr, NodeId};
 use crate::protocol::reply::Reply;
+use crate::tables::Tables;
 
 /// The thread of the node's own `stat`.
 const OWN: u32 = 9;
@@ -301,6 +302,48 @@ fn no_news_overtakes_a_reply_whose_thread_waits_for_a_processor() {
         kernel.has_let_all_run.set(true);
         allmend_env::pause_for(2 * WAIT_MAX, &mut raise).await;
         assert_eq!(kernel.notifications.get(), 1);
+    });
+}
+
+/// The node that follows one which has answered an extending write of thread 7, and its inode of that file.
+async fn successor_of(cache: &Cache, has_writer_left: bool) -> (Rc<Cache>, Rc<Inode>) {
+    let memory = &*Vec::from_iter((0..Tables::words(12)).map(|_| 0.into())).leak();
+    let start = async || {
+        let node = Cache::new(cache.kernel.clone(), cache.features, FileId::offline(BlockAddr(1)), None);
+        node.restore(&Rc::new(Tables::open(memory).unwrap())).await;
+        node
+    };
+    let (first, file) = (start().await, FileId::offline(BlockAddr(2)));
+    let inode =
+        first.inodes.borrow_mut().add(file, Attributes::new(Attr { mode: libc::S_IFREG, ..Attr::default() }));
+    first.extended_by(&inode, 8192, 7);
+    if has_writer_left {
+        first.receipts.heard_from(7);
+    }
+    let second = start().await;
+    let inode = second.file(file).unwrap().inodes()[0].clone();
+    (second, inode)
+}
+
+#[test]
+fn a_successor_believes_no_size_until_the_thread_has_run_that_was_last_sent_one() {
+    play(async |kernel, cache, _| {
+        let (cache, inode) = successor_of(cache, false).await;
+        kernel.is_starved.set(true);
+        let mut measured = std::pin::pin!(cache.measure(&inode));
+        assert!(timeout(60 * WAIT_MAX, &mut measured).await.is_err());
+        kernel.size.set(8192);
+        kernel.is_starved.set(false);
+        assert_eq!(measured.await, Some(8192));
+    });
+}
+
+#[test]
+fn a_successor_waits_for_no_thread_that_is_known_to_have_stored_its_size() {
+    play(async |kernel, cache, _| {
+        let (cache, inode) = successor_of(cache, true).await;
+        kernel.is_starved.set(true);
+        timeout(RETRY, cache.await_size(&inode)).await.unwrap();
     });
 }
 
