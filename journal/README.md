@@ -452,6 +452,8 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An outage made a passing read error count as a lasting one](bugs/an-outage-made-a-read-error-last.md)
 - [An overlay refused a user](bugs/an-overlay-refused-a-user.md)
 - [A hard link in an overlay was stale for good](bugs/an-overlays-link-was-stale-for-good.md)
+- [An overlay went by old attributes](bugs/an-overlay-went-by-old-attributes.md)
+- [A rootless container's user was refused his own files](bugs/a-rootless-containers-user-was-refused.md)
 - [A read into an overlay's mapping was lost](bugs/an-overlays-mapping-was-not-seen.md)
 - [An unfinished hole could keep its blocks for good](bugs/an-unfinished-hole-kept-its-blocks.md)
 - [One ring that could not be read hid a program's others](bugs/an-unreadable-ring-hid-the-others.md)

@@ -18,3 +18,8 @@ An entry in the index is now refused with `EXDEV`, so such a file stays as it is
 To refuse the whole mount would break those who never change such a file, on kernels where the index is the default.
 
 The test is `an_overlay_with_an_index_calls_no_name_stale_and_can_be_mounted_again`.
+
+## The fix refused too much
+
+A tester (a model) found that with `metacopy=on` every `chmod` or `rename` of a lower file said `EXDEV`. A copy-up names its temporary file by a link, which the guard took for a second name.
+It now lets a copy-up through. The test is `an_overlay_that_copies_only_metadata_can_change_a_lower_file`.

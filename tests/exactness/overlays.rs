@@ -7,6 +7,7 @@ use rustix::fs::{CWD, RenameFlags, renameat_with};
 use rustix::io::Errno;
 
 use crate::common::Farm;
+use crate::rejoining::rig::{Fault, Rig};
 
 #[test]
 fn a_rename_leaves_its_whiteout_in_a_directory_that_another_node_owns() {
@@ -131,7 +132,7 @@ fn no_link_in_an_overlay_that_copies_only_metadata_leaves_a_stale_name() {
 
 #[test]
 fn a_user_goes_on_saving_in_an_overlay_after_an_upgrade() {
-    let rig = crate::rejoining::rig::Rig::new(&[]);
+    let rig = Rig::new(&[]);
     rig.shell(
         "mkdir -p ../{lower/home,merged} 0/{upper,work}; touch ../lower/home/scene; chown -R 1000 ../lower/home
         mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=off; rm ../merged/home/scene",
@@ -180,4 +181,123 @@ fn an_overlay_with_an_index_calls_no_name_stale_and_can_be_mounted_again() {
     );
     assert!(!said.contains("Stale") && said.ends_with("pixels\npixels\nmore\npixels\nmore\n"), "{said}");
     farm.finish();
+}
+
+const LAY: &str = "mkdir -p ../{lower,merged} 0/{upper,work}
+    mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=off";
+
+#[test]
+fn an_overlay_that_copies_only_metadata_can_change_a_lower_file() {
+    let farm = Farm::new(1);
+    let said = farm.shell(&format!(
+        "mkdir ../lower; echo pixels >../lower/plate; {LAY},metacopy=on
+        (cd ../merged; chmod 600 plate; stat -c %a plate; cat plate); umount ../merged"
+    ));
+    assert!(said.ends_with("600\npixels\n"), "{said}");
+    farm.finish();
+}
+
+#[test]
+fn a_file_that_has_grown_under_its_other_name_in_an_overlay_is_copied_whole() {
+    let farm = Farm::new(1);
+    farm.shell(&format!(
+        "{LAY}; (cd ../merged; echo head >a; ln a b; cat b; head -c 100000 /dev/urandom >>a; cp b c; cmp a c
+        rm a; cp b d; cmp c d); umount ../merged"
+    ));
+    farm.finish();
+}
+
+#[test]
+fn a_new_overlay_goes_by_what_another_node_has_just_changed() {
+    let farm = Farm::new(2);
+    let said = farm.shell(
+        "mkdir ../merged 1/{lower,upper,work}; echo head >1/lower/plate; echo secret >1/lower/notes; cat 0/lower/* >/dev/null
+        head -c 100000 /dev/urandom >>1/lower/plate; chmod 600 1/lower/notes
+        mount -t overlay none ../merged -o lowerdir=0/lower,upperdir=0/upper,workdir=0/work,index=off
+        (cd ../merged; cp plate copy; cmp plate copy; setpriv --reuid 1000 --regid 1000 --clear-groups cat notes || true)
+        umount ../merged",
+    );
+    assert!(!said.contains("secret"), "{said}");
+    farm.finish();
+}
+
+#[test]
+fn a_right_that_is_taken_under_one_name_in_an_overlay_is_gone_under_the_other() {
+    let farm = Farm::new(1);
+    let said = farm.shell(&format!(
+        "{LAY}; user='setpriv --reuid 1000 --regid 1000 --clear-groups'
+        (cd ../merged; chmod 777 .; $user sh -ec 'echo mine >a; chmod 644 a; ln a b; echo more >>a; chmod 644 b; echo last >>b'
+        chown 0:0 a; for call in 'chmod 4755 b' 'chgrp 1000 b' 'setfacl -m u:1000:rwx b' 'echo spoilt >>b'; do
+            $user sh -c \"$call\" 2>/dev/null || true; done
+        stat -c '%a %u %g' a; $user cat b); umount ../merged"
+    ));
+    assert!(said.ends_with("644 0 0\nmine\nmore\nlast\n"), "{said}");
+    farm.finish();
+}
+
+#[test]
+fn nor_can_its_former_owner_truncate_it_there() {
+    allmend_env::known_bug("an-overlay-went-by-old-attributes", "he has emptied it", || {
+        let farm = Farm::new(1);
+        let said = farm.shell(&format!(
+            "{LAY}; (cd ../merged; echo mine >a; chmod 644 a; chown 1000 a; ln a b; exec 3<b; chown 0 a
+            setpriv --reuid 1000 --regid 1000 --clear-groups perl -e 'truncate q(b), 0'; cat a); umount ../merged"
+        ));
+        farm.finish();
+        assert!(said.ends_with("mine\n"), "he has emptied it");
+    });
+}
+
+#[test]
+fn a_remapped_root_makes_a_removed_name_again() {
+    allmend_env::known_bug("a-rootless-containers-user-was-refused", "Permission denied", || {
+        let farm = Farm::new(1);
+        let said = farm.shell(&format!(
+            "mkdir -p ../lower/home/build; chown -R 1000:1000 ../lower/home; {LAY}
+            (cd ../merged/home; setpriv --reuid 1000 --regid 1000 --clear-groups unshare -Ur sh -c 'rmdir build; mkdir build; true') 2>&1
+            umount ../merged"
+        ));
+        farm.finish();
+        assert_eq!(said, "");
+    });
+}
+
+#[test]
+fn a_file_that_was_mapped_in_an_overlay_at_a_kill_can_be_opened_again() {
+    allmend_env::known_bug("a-rootless-containers-user-was-refused", "get: ESTALE", || {
+        let rig = Rig::new(&[]);
+        rig.shell(&format!("{LAY}; printf old >../merged/frame"));
+        let _mapper =
+            rig.job("pages = mmap.mmap(os.open('../../merged/frame', os.O_RDWR), 0); pages[0]; pause()");
+        rig.replace_node(Fault::Kill, || {});
+        rig.start_job(0, "attempt('get', lambda: get('../../merged/frame'))").expect(&["get: old"]);
+    });
+}
+
+/// Goes on as user 1 of a container without root on the host, in an overlay that the container's own root has mounted.
+const ROOTLESS: &str = "import ctypes; libc, (hear, tell), me = ctypes.CDLL(None), os.pipe(), os.getpid()
+for name in 'lower', 'upper', 'work', 'merged': os.mkdir(name); os.chmod(name, 0o777); os.chown(name, 100000, 100000)
+mapper = child(lambda: (os.read(hear, 1), [put(f'/proc/{me}/{it}_map', b'0 100000 9') for it in ('uid', 'gid')]))
+assert libc.unshare(0x10020000) == 0; os.write(tell, b'.'); ending(mapper); os.setgroups([]); os.setgid(0); os.setuid(0)
+assert libc.mount(b'none', b'merged', b'overlay', 0, b'lowerdir=lower,upperdir=upper,workdir=work,userxattr') == 0
+os.chdir('merged'); os.setgid(1); os.setuid(1)";
+
+#[test]
+fn a_user_of_a_rootless_container_can_use_his_private_directory() {
+    let rig = Rig::new(&[]);
+    let job = rig.job(&format!(
+        "{ROOTLESS}; os.mkdir('own', 0o700); pause(); attempt('put', lambda: put('own/frame'))"
+    ));
+    job.expect(&["put: done"]);
+    rig.finish();
+}
+
+#[test]
+fn and_can_still_change_his_file_after_an_upgrade() {
+    let rig = Rig::new(&[]);
+    let job = rig
+        .job(&format!("{ROOTLESS}; put('log'); pause(); attempt('chmod', lambda: os.chmod('log', 0o640))"));
+    rig.upgrade();
+    job.expect(&["chmod: None"]);
+    rig.finish();
 }

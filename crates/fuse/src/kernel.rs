@@ -125,6 +125,11 @@ pub trait Kernel {
         false
     }
 
+    /// The user and the group of `thread` itself, whatever it has been lent.
+    fn own_ids(&self, _thread: u32) -> Option<(u32, u32)> {
+        None
+    }
+
     /// Whether `thread` itself has `CAP_FSETID` or is in `group`, whatever it has been lent.
     fn keeps_set_id(&self, _thread: u32, _group: Option<u32>) -> bool {
         false

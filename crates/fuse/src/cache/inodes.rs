@@ -99,6 +99,8 @@ pub struct File {
     pub resizing: tokio::sync::Mutex<()>,
     /// How many changes of its bytes or size have begun while it may have had dirty pages.
     pub changes_beside_stores: Cell<u64>,
+    /// Whether an overlay's copy of its attributes may be old, since it has been changed through another name.
+    pub has_changed_beside_alias: Cell<bool>,
     pub(super) pages: OnceCell<Box<Pages>>,
     /// False if none of its inodes has a timeout to expire.
     pub(super) may_have_timeout: Cell<bool>,
@@ -372,6 +374,7 @@ impl Inodes {
                 receipts,
                 resizing,
                 changes_beside_stores,
+                has_changed_beside_alias: Cell::new(false),
                 pages,
                 may_have_timeout,
                 presence,

@@ -115,6 +115,16 @@ impl Adapter {
         }
     }
 
+    /// The thread that has sent `request`, with nothing of what an overlay has lent it.
+    pub(super) fn sender_itself(&self, request: &Request) -> Option<Sender<'_>> {
+        let (uid, gid) = self.cache.kernel.own_ids(request.header.thread)?;
+        Some(Sender {
+            header: InHeader { uid, gid, ..request.header },
+            has_loan: false,
+            ..self.sender(request)
+        })
+    }
+
     /// Fails unless the sender could read the disk itself: the administrator, or an ordinary user whose node this is.
     pub(super) fn expect_administrator(&self, request: &Request) -> Result<(), Errno> {
         let (sender, own) = (self.sender(request), rustix::process::geteuid());

@@ -35,6 +35,10 @@ impl Adapter {
         let copy: CopyIn = request.take()?;
         let (source, target) = (self.handle(copy.from_handle)?, self.handle(copy.to_handle)?);
         let (file, thread) = (&inode.file, request.header.thread);
+        if source.file().has_changed_beside_alias.get() {
+            let end = copy.from_offset.saturating_add(copy.length);
+            Box::pin(self.guard_overlays_copying(source.file(), end, thread)).await?;
+        }
         let may_have_stores = source.file().is_mapped() && source.file().has_pages();
         let is_synchronous =
             target.flags as libc::c_int & libc::O_DSYNC != 0 || self.is_redirected(&target, thread);

@@ -19,6 +19,7 @@ use allmend_fs::SetAttr;
 use rustc_hash::{FxHashMap, FxHashSet};
 use rustix::io::Errno;
 
+use super::overlay_copies::is_metacopy_mark;
 use super::sightings::make_room;
 use super::{Adapter, errno};
 use crate::cache::inodes::{Inode, Name};
@@ -85,11 +86,8 @@ impl Overlays {
         self.borrowers.borrow().contains(&thread)
     }
 
-    /// An overlay asks for its attributes when it is mounted, and for each directory that it finds.
-    pub fn note_attribute(&self, name: &[u8]) {
-        if name.starts_with(b"trusted.overlay.") || name.starts_with(b"user.overlay.") {
-            self.is_met.set(true);
-        }
+    pub fn note_met(&self) {
+        self.is_met.set(true);
     }
 }
 
@@ -113,6 +111,14 @@ pub fn guard_overlays_index(dir: &Inode, name: &[u8]) -> Result<(), Errno> {
 }
 
 impl Adapter {
+    /// An overlay asks for its attributes when it is mounted, and for each directory that it finds.
+    fn note_overlays_attribute(&self, name: &[u8]) {
+        if name.starts_with(b"trusted.overlay.") || name.starts_with(b"user.overlay.") {
+            self.overlays.note_met();
+            self.succession.get().inspect(|it| it.note_overlay());
+        }
+    }
+
     /// Whether `request` may have more capabilities than its thread is seen to have.
     pub(super) fn may_be_overlays_own(&self, opcode: Opcode, request: &Request) -> bool {
         let name_of = |id| self.inode(id).ok()?.name();
@@ -121,7 +127,7 @@ impl Adapter {
             |id| is_closed(id) && name_of(id).is_some_and(|(_, name)| name == "work" || name == "index");
         use Opcode::*;
         if matches!(opcode, Getxattr | Setxattr) {
-            self.overlays.note_attribute(request.rest().get(size_of::<XattrIn>()..).unwrap_or_default());
+            self.note_overlays_attribute(request.rest().get(size_of::<XattrIn>()..).unwrap_or_default());
         }
         let is_judged = matches!(
             opcode,
@@ -140,7 +146,8 @@ impl Adapter {
                 | Getxattr
                 | Setxattr
                 | Removexattr
-        );
+        ) || opcode == Lookup
+            && self.inode(request.inode()).is_ok_and(|dir| dir.attributes.told().mode & 0o111 != 0o111);
         if is_judged && self.overlays.is_met() && self.sender(request).may_have_loan() {
             return true;
         }
@@ -158,8 +165,10 @@ impl Adapter {
             return Ok(());
         }
         let names = self.fs.listxattr(source.file.id).await.map_err(errno)?;
-        let is_mark = |name: &[u8]| matches!(name, b"trusted.overlay.metacopy" | b"user.overlay.metacopy");
-        if names.iter().any(|name| is_mark(name)) { Err(Errno::XDEV) } else { Ok(()) }
+        // A copy-up gives its temporary file a first name by a link.
+        let is_second_name = names.iter().any(|name| is_metacopy_mark(name))
+            && !self.cache.kernel.is_within(thread, "ovl_copy_up").await;
+        if is_second_name { Err(Errno::XDEV) } else { Ok(()) }
     }
 
     /// The mode that an overlay means `inode` to have after `change`. FUSE passes on nothing of that, and leaves the set-ID

@@ -78,6 +78,8 @@ pub enum Field {
     BeatNode,
     /// Its count.
     BeatCount,
+    /// Set once an overlay has shown itself.
+    HasMetOverlay,
 }
 
 /// The header, which any thread or forked process may use.

@@ -383,6 +383,10 @@ impl Kernel for Device {
         crate::request_timeout_setting().is_some()
     }
 
+    fn own_ids(&self, thread: u32) -> Option<(u32, u32)> {
+        procfs::ids_in(&procfs::read(thread, "status")?)
+    }
+
     fn keeps_set_id(&self, thread: u32, group: Option<u32>) -> bool {
         procfs::keeps_set_id(thread, group) == Some(true)
     }

@@ -46,7 +46,7 @@ pub use self::dismissed::note_dismissal;
 use self::risks::Risks;
 use super::Adapter;
 use crate::protocol::abi::TransferIn;
-use crate::tables::{Note, Tables};
+use crate::tables::{Field, Note, Tables};
 
 /// A thread, and the process group that it was in when it called.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -194,6 +194,10 @@ pub struct Succession {
 }
 
 impl Succession {
+    pub(super) fn note_overlay(&self) {
+        self.tables.header.set(Field::HasMetOverlay, 1);
+    }
+
     fn enter(&self, phase: Phase) {
         if phase == Phase::Serving {
             self.tables.write_note(Note::Closes, &[]);

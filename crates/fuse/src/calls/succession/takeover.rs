@@ -54,6 +54,9 @@ impl Adapter {
     pub(super) async fn restore_tables(&self, succession: &Succession) {
         let tables = &succession.tables;
         self.cache.restore(tables).await;
+        if tables.header.get(Field::HasMetOverlay) != 0 {
+            self.overlays.note_met();
+        }
         self.handles.go_on_after(tables.header.get(Field::LastHandle));
         let descriptors = tables.handles.records().map(Descriptor).map(|it| (it.handle(), it));
         succession.descriptors.replace(descriptors.collect());
