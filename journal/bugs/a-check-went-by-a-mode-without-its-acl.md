@@ -15,11 +15,12 @@ The two send the same request, so the node looks at the caller's system call. Wh
 
 At first "just" meant 0.2 s, so a thread that was kept off the processor for longer still went by the old mode. Now each thread is in doubt until its first request for the ACL after the change, however late that comes.
 
-A review found that directories were excepted once their mode had stood for a second, since the kernel may then keep their ACL. So a check whose request waited that long, as on a paused node, was allowed what neither state allowed. The exception is gone.
+A review found that directories were excepted once their mode had stood for a second, since the kernel may then keep their ACL. So a check whose request waited that long in the node was allowed what neither state allowed.
+To take the exception out failed: if each call comes from a new thread, no ACL is ever kept, and `a_quiet_directory_is_closed_at_once…` saw no call without a request. Now the mode must have stood already when the node takes the request up.
 
 ## What is left
 
-A thread can stop for over a second in the few instructions between reading a directory's mode and its kept ACL, while another thread has the new one kept. It then sends no request. A local disk has the same race, with no such bound.
+Over a second can pass between a thread's reading of a directory's mode and the moment at which the node takes up its request, or it finds the ACL kept. That takes a starved thread, or a node that stops just after storing the new mode. A local disk has the same race, with no such bound.
 No test can stop a thread there. Only keeping no ACL would end it, and with that no name, since the notification that drops an ACL also closes the [gate](../decisions/gates.md). That was not built.
 
 ## Test

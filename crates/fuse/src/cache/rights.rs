@@ -116,6 +116,11 @@ impl StoredRights {
         !self.may_differ() && self.changed_at.get().is_none_or(|at| at.elapsed() >= 5 * LATE_MAX)
     }
 
+    /// When they last changed, if they ever have and [have stood](Self::have_stood) since.
+    pub fn standing_change(&self) -> Option<Instant> {
+        self.changed_at.get().filter(|_| self.have_stood())
+    }
+
     /// Whether `thread`, which asks for the ACL, may be in such a check. Its later ones cannot be.
     pub fn may_have_read_old_mode(&self, thread: u32) -> bool {
         self.checked_since_change.borrow_mut().as_mut().is_some_and(|threads| {
