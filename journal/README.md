@@ -429,6 +429,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A `stat` through a moved directory and its child said `ESTALE`](bugs/a-stat-through-two-moved-directories-said-estale.md)
 - [A suspicion between two rounds made a volume with room say `ENOSPC`](bugs/a-suspicion-between-two-rounds-said-enospc.md)
 - [A test killed a job that was already exiting](bugs/a-test-killed-a-job-that-was-already-exiting.md)
+- [A test demanded a write that the disk had dropped](bugs/a-test-demanded-a-write-that-the-disk-had-dropped.md)
 - [A test held the page that its job needed](bugs/a-test-held-the-page-that-its-job-needed.md)
 - [A test stopped the owner of the root directory, and waited for it](bugs/a-test-stopped-the-owner-of-the-root.md)
 - [A test waited for a node whose mount another namespace held](bugs/a-test-waited-for-a-mount-that-a-stranger-held.md)

@@ -84,7 +84,9 @@ impl Scene {
 
 fn pause_until_fenced(has_successor: bool) {
     let rig = Rig::new(4, setup());
-    for (round, step) in STEPS.into_iter().enumerate() {
+    let mut steps = STEPS.into_iter().peekable();
+    for round in 0..STEPS.len() + 2 {
+        let Some(&step) = steps.peek() else { break };
         let (victim, survivors) = rig.victim_and_survivors();
         let session = rig.session(&victim);
         let scene = Scene::cached_on(&victim);
@@ -113,10 +115,12 @@ fn pause_until_fenced(has_successor: bool) {
         }
         let last = session();
         assert_eq!(last.admitted, fenced.admitted, "the disk accepted a write from a fenced node");
-        assert!(last.conflicts > fenced.conflicts, "the node never tried to write");
+        // If the disk happens to hang up on that write, the node can learn of its fence first. The step is then played again.
+        steps.next_if(|_| last.conflicts > fenced.conflicts);
         assert!(fs::read(survivors[1].path(&scene.name).join("changed")).unwrap() == contents(2, BYTES));
         if has_successor { rig.audit(&victim) } else { rig.recover_and_remount(&[victim]) }
     }
+    assert_eq!(steps.next(), None, "the node never tried to write");
     rig.finish();
 }
 
