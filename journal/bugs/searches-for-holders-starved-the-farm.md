@@ -38,6 +38,7 @@ So there is a cost that grows with the machine's processes. Roughly two thirds o
 
 On 6 nodes, 26 of the 28 files that were sought were directories which the kernel would not drop. On 16 overloaded ones, 32 of 53 would have gone with more time: their `FORGET` came after the 20 ms.
 So load caused searches, and those caused load. The node now asks its kernel up to five times before it searches. That makes the answer about a held file 80 ms later.
+In one pair of runs of debug builds, on 16 overloaded nodes, those threads went from 15% to 11%, and the rate from 1,426 to 1,601.
 
 ## What is left
 
