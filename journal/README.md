@@ -272,6 +272,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A full thin disk raised no alert, and other faults of the operator's tools](bugs/small-faults-of-the-tools.md)
 - [A report of `fsck` left out files to restore, and named deleted ones](bugs/a-report-named-the-wrong-files.md)
 - [A lost write of an inode gave a small file's old bytes](bugs/a-lost-write-of-an-inode-gave-old-bytes.md)
+- [A commit that the array had lost passed for one that was never sent](bugs/a-lost-commit-passed-for-one-never-sent.md)
 - [One damaged block, or a killed `check-disk`, locked the operator out](bugs/tools-locked-the-operator-out.md)
 - [A scrub hung on bad sectors, and named only three](bugs/a-scrub-hung-on-bad-sectors.md)
 - [A scrub said "no damage was found" of what it had never looked at](bugs/a-scrub-called-damage-sound.md)

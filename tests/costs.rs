@@ -10,6 +10,7 @@ use crate::common::{Farm, Node, Setup, contents, keeps_absences, wait_until};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Cost {
     lock_messages: u64,
+    /// Besides the one that reads each commit back.
     disk_reads: u64,
     disk_writes: u64,
 }
@@ -21,7 +22,7 @@ impl Cost {
         let messages = stats["locks"]["messages"].as_object().unwrap();
         Self {
             lock_messages: messages.values().map(|count| count.as_u64().unwrap()).sum(),
-            disk_reads: counter("/disk/reads"),
+            disk_reads: counter("/disk/reads") - counter("/journal/commits"),
             disk_writes: counter("/disk/writes") + counter("/disk/flushes"),
         }
     }
@@ -35,7 +36,7 @@ impl Cost {
             let after = Self::so_far(node);
             Self {
                 lock_messages: after.lock_messages - before.lock_messages,
-                disk_reads: after.disk_reads - before.disk_reads,
+                disk_reads: after.disk_reads.saturating_sub(before.disk_reads),
                 disk_writes: after.disk_writes.saturating_sub(before.disk_writes),
             }
         };
@@ -101,7 +102,7 @@ fn a_cached_stat_open_or_sendfile_costs_no_message_and_no_disk_command() {
 }
 
 #[test]
-fn publishing_a_frame_costs_no_lock_message_no_read_and_at_most_three_writes() {
+fn publishing_a_frame_costs_no_lock_message_no_read_but_of_its_commit_and_at_most_three_writes() {
     let farm = Farm::new(3);
     let node = farm.node(1);
     fs::create_dir(node.path("frames")).unwrap();

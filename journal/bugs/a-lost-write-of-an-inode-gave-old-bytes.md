@@ -19,6 +19,6 @@ Without a spare the write fails, so the journal keeps the block.
 **Left:** an array that serves the write from its cache and drops it later. No fix is possible in this format. An overwrite of a small file changes its inode and no other block. Once the journal has let go of it,
 the volume with the older inode is one that a sound array could have left, so no reader can refuse it. That takes a second record of each inode's version, which an array that drops its cache may lose along with the first.
 
-Commits are not read back, which would double the wait of every `close`. So a last one that the array has lost passes for one that was never sent: `nor_does_a_last_commit_that_the_disk_has_lost` is expected to fail.
+Commits [are read back too](a-lost-commit-passed-for-one-never-sent.md).
 
 **Test:** `a_small_file_whose_inode_the_disk_does_not_keep_has_its_new_bytes`.

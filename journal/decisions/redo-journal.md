@@ -11,7 +11,7 @@ a block, which caps a commit at about 250 blocks. A block's first record is laid
 which saves logging the volume id and address twice. A small change to a full block costs one sector.
 
 Two commits may be in flight. With one, a caller who just misses a commit waits for two round trips; with many, nothing is
-grouped. We have not measured other values under load.
+grouped. We have not measured other values under load. It has become four since [each is read back](../bugs/a-lost-commit-passed-for-one-never-sent.md), which takes as long again.
 
 ## Release
 

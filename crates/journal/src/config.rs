@@ -14,7 +14,7 @@ pub struct Config {
     pub checkpoint_after: Duration,
     /// A change that nobody waits for is committed when it is this old.
     pub commit_after: Duration,
-    /// How many commits may be on their way at once. With more, changes wait less, but fewer share a write.
+    /// How many commits may be written or read back at once. With more, changes wait less, but fewer share a write.
     pub commits_in_flight: usize,
 }
 
@@ -25,7 +25,7 @@ impl Default for Config {
             checkpoint_at_percent: 50,
             checkpoint_after: Duration::from_secs(1),
             commit_after: Duration::from_millis(400),
-            commits_in_flight: 2,
+            commits_in_flight: 4,
         }
     }
 }

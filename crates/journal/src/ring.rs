@@ -107,13 +107,14 @@ impl Ring {
         read_steadily(once, is_sound).await?.ok_or(Error::Unsteady(self.slot))
     }
 
+    /// It is read back, since an older head would lead a replay to no commit.
     pub async fn write_head(&self, head: Head) -> Result<()> {
         if head.tail.is_none() {
             self.last_commit.forget_within(self.area.clone());
         }
         let (disk, sector) = (self.disk.urgent(), Bytes::copy_from_slice(&head.encode()));
-        disk.write(self.area.end, sector.clone()).await?;
-        Ok(disk.write(self.head_offset, sector).await?)
+        disk.write_and_verify(self.area.end, sector.clone()).await?;
+        Ok(disk.write_and_verify(self.head_offset, sector).await?)
     }
 
     /// Starts to read up to `bytes` at `position`, and says how many it will be. Unreadable sectors are tried
@@ -195,18 +196,20 @@ impl Ring {
         }
     }
 
+    /// Writes a commit and reads it back: a replay would take a last one that the disk has lost for one that was never sent.
     pub async fn write(&self, position: u64, mut data: Bytes) -> Result<()> {
         let disk = if data.len() <= URGENT_BYTES_MAX { &self.disk.urgent() } else { &self.disk };
         let wrapped = data.split_off(self.before_wrap(position, data.len()));
         let offset = self.offset(position);
         self.last_commit.forget_within(offset..offset + data.len() as u64);
         self.last_commit.forget_within(self.area.start..self.area.start + wrapped.len() as u64);
-        let first = disk.write(offset, data);
+        let first = disk.write_and_verify(offset, data);
         if wrapped.is_empty() {
             return Ok(first.await?);
         }
         allmend_env::reached("a commit wrapped around the ring");
-        let (first, second) = futures::future::join(first, disk.write(self.area.start, wrapped)).await;
+        let (first, second) =
+            futures::future::join(first, disk.write_and_verify(self.area.start, wrapped)).await;
         Ok(first.and(second)?)
     }
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use allmend_disk::{Faults, StrayRange};
 use allmend_env::sim::{self, Fault};
 use allmend_env::{random, sleep};
-use allmend_format::{Feature, Features};
+use allmend_format::{Feature, Features, Slot, Superblock};
 use allmend_fs::{Allocate, Error, FileId, Fs, Handle, Plan, SetAttr, WriteAt};
 use allmend_fsck::{Options, Problem};
 use allmend_scrub::{Walk, take_step};
@@ -261,29 +261,43 @@ fn an_inode_that_the_disk_takes_back_after_showing_it_gives_no_old_bytes() {
     });
 }
 
-#[test]
-fn nor_does_a_last_commit_that_the_disk_has_lost() {
-    allmend_env::known_bug("a-lost-write-of-an-inode-gave-old-bytes", "old bytes were read", || {
-        on_volume(VOLUME_BYTES, async |rig| {
-            let (writer, reader) = (rig.mount().await, rig.mount().await);
-            let file = writer.run(async |fs| put(fs, fs.root(), "shot", b"old").await.unwrap()).await;
-            let ring = crate::growth::superblock(rig).journal_area(writer.fs().cluster().me().slot);
-            let stray_ranges =
-                vec![StrayRange { offset: ring.start, bytes: ring.end - ring.start, to: None }];
-            rig.disk.set_faults(Faults { stray_ranges, ..Faults::default() });
-            let write = writer.run(async move |fs| {
-                let handle = fs.open(file).await.unwrap().0;
-                fs.write(&handle, WriteAt::Offset(0), b"new").await.unwrap();
-                fs.fsync(&handle).await.unwrap();
-            });
-            write.await;
-            rig.kill(&writer);
-            rig.disk.set_faults(Faults::default());
-            assert!(
-                reader.run(async move |fs| contents(fs, file).await).await == b"new",
-                "old bytes were read"
-            );
+/// Has the disk lose every write to the bytes that `lost` gives for a slot, while that slot's node mounts and syncs a file.
+/// The node then dies.
+fn lose_writes_of_a_journal(lost: fn(&Superblock, Slot) -> std::ops::Range<u64>) {
+    on_volume(VOLUME_BYTES, async |rig| {
+        let (reader, first) = (rig.mount().await, rig.mount().await);
+        let file = first.run(async |fs| put(fs, fs.root(), "shot", b"old").await.unwrap()).await;
+        rig.unmount(&first).await;
+        let layout = crate::growth::superblock(rig);
+        let slots = layout.all_slots().filter(|slot| *slot != reader.fs().cluster().me().slot);
+        let stray_ranges = slots
+            .map(|slot| lost(&layout, slot))
+            .map(|it| StrayRange { offset: it.start, bytes: it.end - it.start, to: None })
+            .collect();
+        rig.disk.set_faults(Faults { stray_ranges, ..Faults::default() });
+        let writer = rig.mount().await;
+        let write = writer.run(async move |fs| {
+            let handle = fs.open(file).await.unwrap().0;
+            fs.write(&handle, WriteAt::Offset(0), b"new").await.unwrap();
+            fs.fsync(&handle).await.unwrap();
         });
+        write.await;
+        rig.kill(&writer);
+        assert!(rig.disk.counters().stray_writes > 0);
+        rig.disk.set_faults(Faults::default());
+        assert!(reader.run(async move |fs| contents(fs, file).await).await == b"new", "old bytes were read");
+    });
+}
+
+#[test]
+fn a_last_commit_that_the_disk_has_lost_gives_no_old_bytes() {
+    lose_writes_of_a_journal(Superblock::journal_area);
+}
+
+#[test]
+fn nor_does_a_lost_write_of_the_journals_head() {
+    lose_writes_of_a_journal(|layout, slot| {
+        layout.journal_head_offset(slot)..layout.journal_head_offset(slot) + 512
     });
 }
 
