@@ -105,6 +105,12 @@ impl Superblock {
         self.keepers_offset(self.partitions + u16::from(self.partitions == TABLE_SLOTS))
     }
 
+    /// Where the second copy is, which takes the changes that the first cannot. It lies a block further, if there is room.
+    pub fn remap_second_copy_offset(&self) -> u64 {
+        let sector = self.partitions + (BLOCK_BYTES / SECTOR_BYTES) as u16;
+        self.keepers_offset(if sector < TABLE_SLOTS { sector } else { TABLE_SLOTS + 2 })
+    }
+
     /// The bytes that take the place of bad sectors.
     pub fn spare_area(&self) -> Range<u64> {
         BlockAddr(SPARES).offset()..BlockAddr(SPARES_END).offset()

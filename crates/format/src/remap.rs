@@ -65,6 +65,17 @@ impl RemapTable {
         if was_written { Self::decode(sector, volume, 0) } else { Self::read(sector, volume) }
     }
 
+    /// The later of two states of one table.
+    #[must_use]
+    pub fn later(self, other: Self) -> Self {
+        std::cmp::max_by_key(self, other, |table| (table.spares_taken, table.sectors()))
+    }
+
+    /// How many sectors it lists.
+    pub fn sectors(&self) -> u64 {
+        self.entries.iter().map(|remap| remap.sectors).sum()
+    }
+
     /// Adds `remap`, as a part of the last entry if it carries on from there. The table may then be unsound.
     pub fn push(&mut self, remap: Remap) {
         match self.entries.last_mut() {

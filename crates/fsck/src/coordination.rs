@@ -1,5 +1,6 @@
 //! Checking the sectors through which nodes coordinate, while they do. A sector is written whole, so each is always sound.
 
+use allmend_cluster::unwritable_sectors;
 use allmend_format::remap::RemapTable;
 use allmend_format::slot::Control;
 use allmend_format::view::{self, Roster};
@@ -16,6 +17,7 @@ const READS_IN_FLIGHT: usize = 16;
 enum Place {
     BadSectors,
     CopyOfBadSectors,
+    SecondCopyOfBadSectors,
     View(usize),
     Keepers(u16),
     Control(Slot),
@@ -32,6 +34,11 @@ impl Place {
             Self::CopyOfBadSectors => {
                 (superblock.remap_copy_offset(), Subject::Volume, "the copy of the table of bad sectors")
             }
+            Self::SecondCopyOfBadSectors => (
+                superblock.remap_second_copy_offset(),
+                Subject::Volume,
+                "the second copy of the table of bad sectors",
+            ),
             Self::View(index) => (superblock.view_offset(index), Subject::Volume, "the list of members"),
             Self::Keepers(partition) => {
                 (superblock.keepers_offset(partition), Subject::Volume, "a record of keepers")
@@ -45,6 +52,11 @@ impl Place {
         }
     }
 
+    /// Whether it is first written when another sector goes bad, which is too late to learn that it cannot be.
+    fn is_needed_for_spares(self) -> bool {
+        matches!(self, Self::BadSectors | Self::CopyOfBadSectors | Self::SecondCopyOfBadSectors)
+    }
+
     fn admits(self, superblock: &Superblock, sector: &Sector) -> bool {
         let volume = superblock.volume;
         match self {
@@ -52,6 +64,7 @@ impl Place {
                 RemapTable::read_if(superblock.features.is_active(Feature::TableCopy), sector, volume)
                     .is_some()
             }
+            Self::SecondCopyOfBadSectors => RemapTable::read(sector, volume).is_some(),
             Self::View(0) => view::Head::decode(sector, volume, 0).is_some(),
             Self::View(index) => view::Page::decode(sector, volume, index as u16 - 1).is_some(),
             // One that fails its checks names nobody.
@@ -65,9 +78,10 @@ impl Place {
 pub(crate) async fn check(volume: &Volume) -> Result<Findings> {
     let (superblock, mut findings) = (&volume.superblock, Findings::default());
     let slots = (0..superblock.open_slots).map(Slot);
+    let has_copy = superblock.features.is_active(Feature::TableCopy);
     let places = [Place::BadSectors]
         .into_iter()
-        .chain(superblock.features.is_active(Feature::TableCopy).then_some(Place::CopyOfBadSectors))
+        .chain([Place::CopyOfBadSectors, Place::SecondCopyOfBadSectors].into_iter().filter(|_| has_copy))
         .chain((0..Roster::sectors(superblock)).map(Place::View))
         .chain((0..superblock.partitions()).map(Place::Keepers))
         .chain(slots.flat_map(|slot| [Place::Control(slot), Place::JournalHead(slot)]));
@@ -77,7 +91,11 @@ pub(crate) async fn check(volume: &Volume) -> Result<Findings> {
             |bytes: &[u8]| bytes.first_chunk().is_some_and(|sector| place.admits(superblock, sector));
         let flaw = match volume.read(offset, SECTOR_BYTES, is_sound).await? {
             read if !read.unreadable.is_empty() => Some("cannot be read"),
-            read => (!is_sound(&read.bytes)).then_some("is damaged"),
+            read if !is_sound(&read.bytes) => Some("is damaged"),
+            _ if place.is_needed_for_spares() => {
+                unwritable_sectors(volume.disk.raw(), &[offset]).await?.first().map(|_| "cannot be written")
+            }
+            _ => None,
         };
         let sector = offset / SECTOR_BYTES as u64;
         Result::<_>::Ok(flaw.map(|flaw| (subject, format!("{name} {flaw}, at sector {sector}"))))

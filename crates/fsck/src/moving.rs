@@ -4,16 +4,21 @@
 
 use allmend_cluster::read_around_errors;
 use allmend_device::Error as DiskError;
-use allmend_format::{SECTOR_BYTES, Superblock};
+use allmend_format::{SECTOR_BYTES, Sector, Superblock};
 
 use crate::volume::Volume;
 use crate::{Error, Findings, Options, Problem, Result, Subject, mark};
 
 /// Has the sectors at `offsets` read as zeros, there or elsewhere. Everybody else is fenced, and the repair is marked.
 pub(crate) async fn blank(volume: &mut Volume, offsets: &[u64]) -> Result<()> {
+    fill(volume, offsets, &[0; SECTOR_BYTES]).await
+}
+
+/// The same with other contents, which a new place has before the superblock names it.
+pub(crate) async fn fill(volume: &mut Volume, offsets: &[u64], sector: &Sector) -> Result<()> {
     let (disk, mut superblock) = (volume.disk.raw().clone(), volume.superblock.clone());
-    let is_blanked = async |offset| {
-        match disk.write(offset, vec![0; SECTOR_BYTES].into()).await {
+    let is_filled = async |offset| {
+        match disk.write(offset, sector.to_vec().into()).await {
             Err(DiskError::Medium(_)) => return Result::<_>::Ok(false),
             written => written?,
         }
@@ -21,7 +26,7 @@ pub(crate) async fn blank(volume: &mut Volume, offsets: &[u64]) -> Result<()> {
         Ok(read_around_errors(&read, offset, SECTOR_BYTES, Default::default()).await?.unreadable.is_empty())
     };
     for mut offset in offsets.iter().copied() {
-        while !is_blanked(offset).await? {
+        while !is_filled(offset).await? {
             offset = superblock.move_sector(offset).ok_or(Error::TooManyToMove)?;
         }
     }

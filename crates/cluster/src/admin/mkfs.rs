@@ -80,7 +80,11 @@ pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<Reserva
     }
     let keepers = vec![0; usize::from(superblock.partitions()) * SECTOR_BYTES];
     disk.write(superblock.keepers_offset(0), keepers.into()).await?;
-    for offset in [superblock.remap_table_offset(), superblock.remap_copy_offset()] {
+    for offset in [
+        superblock.remap_table_offset(),
+        superblock.remap_copy_offset(),
+        superblock.remap_second_copy_offset(),
+    ] {
         disk.write(offset, RemapTable::default().encode(superblock.volume, 0).to_vec().into()).await?;
     }
 

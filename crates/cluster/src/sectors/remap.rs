@@ -270,7 +270,7 @@ impl RemappedDisk {
     /// Writes the table as it is, and its copy. It comes before the copy begins to count.
     pub async fn write_both_tables(&self) -> Result<()> {
         self.edit(|_| ()).await?;
-        self.update_copy().await
+        self.shared.copy.renew(&self.disk, async || Ok(self.read_table().await?.0)).await
     }
 
     /// Gives the copy the entries that a dead node has made and not copied. It comes before that node's locks are let go.
@@ -283,19 +283,16 @@ impl RemappedDisk {
         {
             return Ok(());
         }
-        self.write_both_tables().await
+        self.edit(|_| ()).await?;
+        self.update_copy_if_it_counts().await
     }
 
     /// It tries in any case, since the feature may be about to become active.
     async fn update_copy_if_it_counts(&self) -> Result<()> {
-        match self.update_copy().await {
+        match self.shared.copy.update(&self.disk, async || Ok(self.read_table().await?.0)).await {
             Err(Error::Medium(_)) if !self.has_copy() => Ok(()),
             updated => updated,
         }
-    }
-
-    async fn update_copy(&self) -> Result<()> {
-        self.shared.copy.update(&self.disk, async || Ok(self.read_table().await?.0)).await
     }
 
     /// It fails with no [`Error::Medium`], which a caller would take for the loss of the block that it asked for.
@@ -317,9 +314,7 @@ impl RemappedDisk {
         let is_blank = RemapTable::decode(&read.bytes.as_chunks().0[0], volume, 0).is_none();
         let problem = match decode(&read.bytes) {
             _ if !read.unreadable.is_empty() => format!("is unreadable, at sector {}", table_offset / SECTOR),
-            Some(_) if is_blank && has_copy && self.shared.copy.read(&self.disk).await?.is_some() => {
-                "is gone".to_owned()
-            }
+            Some(_) if is_blank && has_copy => "is gone".to_owned(),
             Some(table) => return Ok((table, read.bytes.as_chunks().0[0])),
             None => "is damaged".to_owned(),
         };

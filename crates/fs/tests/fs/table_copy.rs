@@ -7,7 +7,8 @@ use allmend_env::sim::Fault;
 use allmend_env::sleep;
 use allmend_format::{Feature, Features};
 use allmend_fs::{FileId, Fs, WriteAt};
-use allmend_fsck::{Options, Sectors};
+use allmend_fsck::Options;
+use allmend_scrub::{Step, Walk, take_step};
 
 use crate::growth::superblock;
 use crate::rig::*;
@@ -27,6 +28,13 @@ async fn save(fs: &Fs, file: FileId, bytes: &[u8]) {
     let handle = fs.open(file).await.unwrap().0;
     fs.write(&handle, WriteAt::Offset(0), bytes).await.unwrap();
     fs.fsync(&handle).await.unwrap();
+}
+
+/// Runs a repair that must find something, and need no consent.
+async fn repair(rig: &Rig) {
+    let options = Options { repair: true, ..Options::default() };
+    let report = allmend_fsck::check(&connect(&rig.disk).await, options).await.unwrap();
+    assert!(report.is_sound() && !report.is_clean(), "{report}");
 }
 
 #[test]
@@ -55,10 +63,7 @@ fn whatever_becomes_of_the_table_or_its_copy_nodes_go_on_and_a_repair_loses_noth
             assert_eq!(survivor.run(async move |fs| contents(fs, file).await).await, b"newer");
             rig.unmount(&survivor).await;
 
-            let lost_sectors = Sectors(vec![offset / 512..=offset / 512]);
-            let options = Options { repair: true, lost_sectors, ..Options::default() };
-            let report = allmend_fsck::check(&connect(&rig.disk).await, options).await.unwrap();
-            assert!(report.is_sound() && !report.is_clean(), "{report}");
+            repair(rig).await;
             assert_eq!(rig.mount().await.run(async move |fs| contents(fs, file).await).await, b"newer");
         });
     }
@@ -103,17 +108,93 @@ fn the_feature_copies_what_an_older_release_has_entered() {
     });
 }
 
+/// A file that `node` has overwritten with `noise(2, 4096)`, while neither its sector nor the copy's could be written.
+async fn file_that_the_copy_has_missed(rig: &Rig, node: &Node) -> FileId {
+    let file = node.run(async |fs| put(fs, fs.root(), "frame", &noise(1, 4096)).await.unwrap()).await;
+    let data = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == noise(1, 512)).unwrap();
+    let bad = |offset| BadRange { offset, bytes: 512, reads: false, writes: true };
+    let bad_ranges = vec![bad(data), bad(superblock(rig).remap_copy_offset())];
+    rig.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+    node.run(async move |fs| save(fs, file, &noise(2, 4096)).await).await;
+    file
+}
+
 #[test]
 fn without_the_feature_a_bad_sector_in_the_copys_place_keeps_no_spare_from_being_taken() {
     on_volume(256 * MIB, async |rig| {
         set_features(rig, Features::default());
         let node = rig.mount().await;
-        let file = node.run(async |fs| put(fs, fs.root(), "frame", &noise(1, 4096)).await.unwrap()).await;
-        let data = (0..256 * MIB).step_by(4096).find(|at| rig.disk.peek(*at, 512) == noise(1, 512)).unwrap();
-        let bad = |offset| BadRange { offset, bytes: 512, reads: false, writes: true };
-        let bad_ranges = vec![bad(data), bad(superblock(rig).remap_copy_offset())];
-        rig.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
-        node.run(async move |fs| save(fs, file, &noise(2, 4096)).await).await;
+        let file = file_that_the_copy_has_missed(rig, &node).await;
         assert!(rig.mount().await.run(async move |fs| contents(fs, file).await).await == noise(2, 4096));
     });
+}
+
+#[test]
+fn nor_does_it_with_the_feature_and_the_copy_that_stays_behind_misleads_no_node_and_no_repair() {
+    on_volume(256 * MIB, async |rig| {
+        let writer = rig.mount().await;
+        let file = file_that_the_copy_has_missed(rig, &writer).await;
+        rig.unmount(&writer).await;
+        rig.disk.set_faults(Faults::default());
+        rig.disk.poke(superblock(rig).remap_table_offset(), &[0; 512]);
+        let reader = rig.mount().await;
+        assert!(reader.run(async move |fs| contents(fs, file).await).await == noise(2, 4096));
+        rig.unmount(&reader).await;
+        repair(rig).await;
+        assert!(read_by_the_copy(rig, file).await == noise(2, 4096));
+    });
+}
+
+#[test]
+fn a_scrub_names_the_table_or_its_copy_if_the_disk_will_not_write_it() {
+    on_volume(256 * MIB, async |rig| {
+        let node = rig.mount().await;
+        for offset in [superblock(rig).remap_copy_offset(), superblock(rig).remap_table_offset()] {
+            let bad_ranges = vec![BadRange { offset, bytes: 512, reads: false, writes: true }];
+            rig.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+            let mut walk = Walk::default();
+            walk.advance(
+                node.run(async |fs| take_step(fs, fs.root(), Step::Coordination).await.unwrap()).await,
+            );
+            let [damage] = &walk.damage[..] else { panic!("{:?}", walk.damage) };
+            assert!(damage.detail.contains(&format!("cannot be written, at sector {}", offset / 512)));
+        }
+    });
+}
+
+#[test]
+fn a_repair_moves_a_table_that_the_disk_will_not_write() {
+    on_volume(256 * MIB, async |rig| {
+        let offset = superblock(rig).remap_table_offset();
+        rig.refuse_writes(offset, 512);
+        repair(rig).await;
+        assert_ne!(superblock(rig).remap_table_offset(), offset);
+    });
+}
+
+#[test]
+fn a_zeroed_table_does_not_pass_for_empty_and_a_repair_asks_first_if_either_copy_is_unreadable() {
+    for is_second in [false, true] {
+        on_volume(256 * MIB, async |rig| {
+            let writer = rig.mount().await;
+            let file = file_on_a_bad_sector(rig, &writer).await;
+            rig.unmount(&writer).await;
+            let layout = superblock(rig);
+            let offset =
+                if is_second { layout.remap_second_copy_offset() } else { layout.remap_copy_offset() };
+            let bad_ranges = vec![BadRange { offset, bytes: 512, reads: true, writes: false }];
+            rig.disk.set_faults(Faults { bad_ranges, ..Faults::default() });
+            rig.disk.poke(layout.remap_table_offset(), &[0; 512]);
+            let disk = connect(&rig.disk).await;
+            let read = allmend_cluster::RemappedDisk::private(&disk, &layout)
+                .read(file.block().offset(), 4096)
+                .await;
+            assert!(read.is_err(), "the old inode was read");
+            let refusal = allmend_fsck::check(&disk, Options { repair: true, ..Options::default() }).await;
+            assert!(matches!(refusal, Err(allmend_fsck::Error::Unreadable(_))));
+            rig.disk.set_faults(Faults::default());
+            repair(rig).await;
+            assert_eq!(rig.mount().await.run(async move |fs| contents(fs, file).await).await, b"new");
+        });
+    }
 }

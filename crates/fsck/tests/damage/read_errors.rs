@@ -10,6 +10,11 @@ use crate::*;
 
 /// Requires that a repair stops at the sector at `offset`, and that all is there once the disk reads it again.
 async fn assert_stops_and_loses_nothing(specimen: &Specimen, offset: u64, expected: &Tree) {
+    assert_stops(specimen, offset).await;
+    assert!(contents(specimen).await == *expected);
+}
+
+async fn assert_stops(specimen: &Specimen, offset: u64) {
     specimen.fail_sector(offset, Failing::Reads);
     // Giving up one sector gives up no other.
     match specimen.repair_losing(Sectors(vec![7..=7])).await {
@@ -17,7 +22,6 @@ async fn assert_stops_and_loses_nothing(specimen: &Specimen, offset: u64, expect
         outcome => panic!("the repair did not stop: {outcome:?}"),
     }
     specimen.disk.set_faults(Faults::default());
-    assert!(contents(specimen).await == *expected);
 }
 
 #[test]
@@ -31,7 +35,7 @@ fn a_repair_stops_at_a_file_that_it_cannot_read() {
 }
 
 #[test]
-fn a_repair_stops_at_a_table_of_bad_sectors_that_it_cannot_read() {
+fn a_repair_stops_at_a_table_of_bad_sectors_that_it_cannot_read_if_the_copy_is_damaged() {
     Specimen::with(Image::unmounted(), 0, async |specimen| {
         specimen.fail_sector(specimen.inode("/docs").offset(), Failing::Writes);
         let fs = specimen.mount().await.unwrap();
@@ -40,7 +44,12 @@ fn a_repair_stops_at_a_table_of_bad_sectors_that_it_cannot_read() {
         fs.unmount().await.unwrap();
         assert_eq!(assert_clean(specimen).await.remapped_sectors, 1);
         specimen.disk.set_faults(Faults::default());
-        assert_stops_and_loses_nothing(specimen, specimen.superblock().remap_table_offset(), &expected).await;
+        let copy = specimen.superblock().remap_copy_offset();
+        let whole = specimen.disk.peek(copy, 512);
+        specimen.flip_bit(copy + 100);
+        assert_stops(specimen, specimen.superblock().remap_table_offset()).await;
+        specimen.disk.poke(copy, &whole);
+        assert!(contents(specimen).await == expected);
     });
 }
 

@@ -56,7 +56,9 @@ impl Rig {
         let target = SimDisk::start(Host::new("disk", [10, 0, 1, 1].into()), DISK_BYTES);
         sleep(Duration::from_millis(1)).await;
         let plan = Plan { slots: Some(3), journal_bytes: Some(4 << 20) };
-        let superblock = Superblock::plan(DISK_BYTES, plan, random).unwrap();
+        let mut superblock = Superblock::plan(DISK_BYTES, plan, random).unwrap();
+        // Only the journals are formatted, so it must not claim to have a table of bad sectors.
+        superblock.features = Default::default();
         let disk = allmend_iscsi::connect(&target.url(), Options::default()).await.unwrap();
         disk.register(1).await.unwrap();
         disk.reserve().await.unwrap();
