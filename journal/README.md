@@ -259,6 +259,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
 - [A crash left synced blocks without checksums](bugs/a-crash-left-synced-blocks-without-sums.md)
 - [A lost write showed another user's bytes](bugs/a-lost-write-showed-anothers-bytes.md)
+- [A repair gave a user another's bytes](bugs/a-repair-gave-a-user-anothers-bytes.md)
 - [The table of bad sectors had no copy](bugs/the-table-of-bad-sectors-had-no-copy.md)
 - [Pages that end in their own CRC32C look alike](bugs/pages-with-their-own-sums-look-alike.md)
 - [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)

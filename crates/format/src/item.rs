@@ -215,6 +215,9 @@ pub fn xattr_keys(name: &[u8], superblock: &Superblock) -> RangeInclusive<u64> {
 /// How many keys one extended attribute's place has.
 pub const XATTR_PLACE_KEYS: u64 = 256;
 
+/// The name of the attribute that is a file's access ACL.
+pub const ACCESS_ACL: &[u8] = b"system.posix_acl_access";
+
 fn hash(name: &[u8], superblock: &Superblock) -> u64 {
     SipHasher13::new_with_key(&superblock.name_key).hash(name)
 }

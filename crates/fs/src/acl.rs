@@ -9,7 +9,7 @@ use crate::inode::txn::Edit;
 use crate::{Error, Result};
 
 /// The extended attribute that holds a file's own ACL.
-pub const ACCESS: &[u8] = b"system.posix_acl_access";
+pub const ACCESS: &[u8] = allmend_format::item::ACCESS_ACL;
 /// The extended attribute that holds the ACL which a directory hands down.
 pub const DEFAULT: &[u8] = b"system.posix_acl_default";
 

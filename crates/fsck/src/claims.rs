@@ -42,13 +42,23 @@ impl Claim {
     }
 }
 
-/// Blocks that a file maps and has to give up.
+/// Blocks that a file maps, and that have another claimant.
 #[derive(Clone, Copy)]
 pub(crate) struct Contested {
     pub file: FileNumber,
     pub extent: Extent,
-    /// Whether the rival is a file's data too. The bytes may then be either's, so both keep a copy.
-    pub worth_copying: bool,
+    pub fate: Fate,
+}
+
+/// What a file gets of contested blocks.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Fate {
+    /// The blocks themselves. The rival is a file's data too, so the bytes may be either's.
+    Kept,
+    /// A copy, as that rival.
+    Copied,
+    /// A hole, since they hold metadata.
+    Lost,
 }
 
 /// The blocks that any of `claims`, which are sorted, covers: in order, none touching the next.
@@ -106,10 +116,12 @@ impl Census {
                     detail,
                     Mention::Rivals(rivals),
                 );
-                if let Claimant::Data(file) = loser {
-                    let worth_copying = matches!(winner, Claimant::Data(_));
-                    contested.push(Contested { file, extent, worth_copying });
-                    self.flawed.insert(file);
+                let losers_fate = if matches!(winner, Claimant::Data(_)) { Fate::Copied } else { Fate::Lost };
+                for (claimant, fate) in [(winner, Fate::Kept), (loser, losers_fate)] {
+                    if let (Claimant::Data(file), Claimant::Data(_)) = (claimant, loser) {
+                        contested.push(Contested { file, extent, fate });
+                        self.flawed.insert(file);
+                    }
                 }
             }
             if claim.extent().end() > furthest.extent().end() {

@@ -2,12 +2,13 @@
 //!
 //! No byte that might be the user's is thrown away. Blocks past a file's size raise the size, a gap
 //! becomes a hole, blocks that two files share are copied, and a name that is taken gets a suffix.
+//! A file that may be left with another's bytes, where no checksum would show it, is given to root.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use allmend_format::inode::{FileKind, Flag, Inode, SIZE_MAX};
-use allmend_format::item::{CONTENT, DirEntry, MIXES, Mapping, NAME_BYTES_MAX};
+use allmend_format::inode::{FileKind, Flag, Inode, PERMISSION_BITS, SIZE_MAX};
+use allmend_format::item::{ACCESS_ACL, CONTENT, DirEntry, MIXES, Mapping, NAME_BYTES_MAX, xattr_keys};
 use allmend_format::node::{Child, item_bytes};
 use allmend_format::sums::Sums;
 use allmend_format::{BLOCK_BYTES, Block, BlockAddr, BlockKind, Extent, FileId};
@@ -18,7 +19,7 @@ use super::allocator::Allocator;
 use super::lost_found::empty_directory;
 use super::writer::write_homes;
 use crate::census::FileNumber;
-use crate::claims::{gaps, union, within};
+use crate::claims::{Fate, gaps, union, within};
 use crate::contents::{Contents, Item, Layout, VERSION_MAX};
 use crate::survey::Survey;
 use crate::volume::{RUN_BLOCKS_MAX, Volume};
@@ -51,8 +52,8 @@ pub(super) async fn rebuild(
     let flaws = contents.finish();
     let of_tree = [Problem::BadBlock, Problem::TreeOrder, Problem::TreeVersion, Problem::BadItem];
     draft.changed |= of_tree.iter().any(|problem| flaws.has(*problem));
+    let mut outdated = Outdated::default();
     if flaws.has(Problem::TreeVersion) {
-        let mut outdated = Outdated::default();
         tree::walk(volume, &block, &mut outdated).await?;
         // An old sum would fail bytes that are right. But an old mapping may lead to another file's, and only sums show that.
         if !outdated.0.iter().any(|keys| CONTENT.contains(keys.start())) {
@@ -64,6 +65,9 @@ pub(super) async fn rebuild(
 
     for entry in std::mem::take(&mut draft.unfiled).into_iter().chain(additions) {
         draft.file_entry(entry);
+    }
+    if draft.may_show_anothers_bytes(&outdated) {
+        draft.give_to_root(block.inode_mut());
     }
     draft.give_up_contested(allocator).await?;
 
@@ -211,13 +215,48 @@ impl<'a> Draft<'a> {
         }
     }
 
+    /// The contested blocks of this file that have one of `fates`.
+    fn contested(&self, fates: &[Fate]) -> Vec<Extent> {
+        let all = &self.survey.contested;
+        let first = all.partition_point(|it| it.file < self.number);
+        let ours = all[first..].iter().take_while(|it| it.file == self.number);
+        union(ours.filter(|it| fates.contains(&it.fate)).map(|it| it.extent))
+    }
+
+    /// Whether it maps a block that may hold another file's bytes, and has no checksum that would fail then.
+    fn may_show_anothers_bytes(&self, outdated: &Outdated) -> bool {
+        let shared = self.contested(&[Fate::Kept, Fate::Copied]);
+        let has_sum = |index| {
+            let at = self.sums.partition_point(|sums| sums.blocks().end <= index);
+            self.sums.get(at).is_some_and(|sums| sums.knows_any(index..index + 1))
+        };
+        self.mappings.iter().filter(|mapping| mapping.written).any(|mapping| {
+            let is_outdated = outdated.0.iter().any(|keys| keys.contains(&mapping.key()));
+            let doubtful = if is_outdated { std::slice::from_ref(&mapping.extent) } else { &shared[..] };
+            within(doubtful, mapping.extent).any(|part| {
+                let first = mapping.index + (part.start.0 - mapping.extent.start.0);
+                !(first..first + part.blocks).all(has_sum)
+            })
+        })
+    }
+
+    /// Leaves it to root to see whose the bytes are.
+    fn give_to_root(&mut self, inode: &mut Inode) {
+        tracing::warn!(
+            "inode {} may have another file's bytes, so only root may read it now; it was user {}'s, with mode {:o}",
+            self.survey.census[self.number].id,
+            inode.uid,
+            inode.mode.get() & PERMISSION_BITS
+        );
+        (inode.uid, inode.mode) = (0.into(), (FileKind::Regular.mode_bits() | 0o600).into());
+        let acl = xattr_keys(ACCESS_ACL, &self.volume.superblock);
+        self.changed |= self.items.range(acl.clone()).next().is_some();
+        self.items.retain(|key, _| !acl.contains(key));
+    }
+
     /// Unmaps the blocks that another has the better claim to, and maps copies where those make sense.
     async fn give_up_contested(&mut self, allocator: &mut Allocator<'_>) -> Result<()> {
-        let all = &self.survey.contested;
-        let first = all.partition_point(|lost| lost.file < self.number);
-        let ours = all[first..].iter().take_while(|lost| lost.file == self.number);
-        let lost = union(ours.clone().map(|lost| lost.extent));
-        let to_copy = union(ours.filter(|lost| lost.worth_copying).map(|lost| lost.extent));
+        let (lost, to_copy) = (self.contested(&[Fate::Copied, Fate::Lost]), self.contested(&[Fate::Copied]));
         self.changed |= !lost.is_empty();
         for mapping in std::mem::take(&mut self.mappings) {
             let part = |extent: Extent| Mapping {

@@ -92,6 +92,54 @@ fn checksums_tell_which_of_them_has_got_the_others_bytes() {
     });
 }
 
+/// Gives `paths` to a user, repairs the volume, and says which of them have become root's alone.
+async fn taken_by_a_repair<const N: usize>(specimen: &Specimen, paths: [&str; N]) -> [bool; N] {
+    let (users, roots) = ((7000, 0o100_644), (0, 0o100_600));
+    for path in paths {
+        specimen.edit_inode(path, |inode| (inode.uid, inode.mode) = (users.0.into(), users.1.into()));
+    }
+    assert!(specimen.repair().await.unwrap().is_sound());
+    paths.map(|path| {
+        let block = specimen.block(specimen.inode(path));
+        let rights = (block.inode().uid.get(), block.inode().mode.get());
+        assert!(rights == users || rights == roots);
+        rights == roots
+    })
+}
+
+#[test]
+fn one_that_has_no_checksums_to_tell_is_left_to_root() {
+    // One of the two keeps the blocks, and the other gets the copy.
+    for paths in [["/frames/first", "/frames/second"], ["/frames/second", "/frames/first"]] {
+        Specimen::with(Image::unmounted(), 0, async |specimen| {
+            remap_with_sums(specimen, "/frames/first", data_of(specimen, "/frames/second") + 1);
+            remap(specimen, paths[0], data_of(specimen, paths[0]));
+            assert_eq!(taken_by_a_repair(specimen, paths).await, [true, false]);
+        });
+    }
+}
+
+#[test]
+fn so_is_a_file_whose_outdated_node_maps_a_block_that_has_no_checksum() {
+    for has_sum in [false, true] {
+        Specimen::with(Image::unmounted(), 0, async |specimen| {
+            let leaf = specimen.block(specimen.inode("/frames/patchy")).node().child(0).addr();
+            specimen.edit(leaf, |node| {
+                node.set_version(node.version() - 1);
+                let decode = |(key, value)| Mapping::decode(key, value, specimen.superblock()).unwrap();
+                let mut mappings = Vec::from_iter(node.node().items(0).map(decode));
+                // It is moved to where the file has a hole by now.
+                let before_a_hole =
+                    mappings.windows(2).position(|it| it[0].written && it[0].end() < it[1].index);
+                mappings[before_a_hole.unwrap()].index += u64::from(!has_sum);
+                node.node_mut().reset(0);
+                mappings.iter().for_each(|mapping| node.node_mut().push(mapping.key(), &mapping.encode()));
+            });
+            assert_eq!(taken_by_a_repair(specimen, ["/frames/patchy"]).await, [!has_sum]);
+        });
+    }
+}
+
 #[test]
 fn the_checksums_of_blocks_that_are_not_written_are_dropped() {
     let stale = allmend_format::sums::Sums::of(1000, b"gone", u64::MAX);
