@@ -175,6 +175,14 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`fsync` confirmed a write that had died with its node](bugs/fsync-confirmed-a-write-that-died-with-its-node.md)
 - [A script went on after its step had lost something](bugs/a-script-outlived-its-steps-loss.md)
 - [A failed job passed for one that had ended with 0](bugs/a-failed-job-passed-for-one-that-had-succeeded.md)
+- [A refused change barred its job at a takeover](bugs/a-refusal-barred-its-job.md)
+- [An allocation said EIO at a takeover, though nobody else had touched its file](bugs/an-allocation-was-left-in-doubt.md)
+- [A thin disk stays full for a minute after a takeover](bugs/a-thin-disk-stays-full-after-a-takeover.md)
+- [A file's only writer is barred in an append that comes in pieces](bugs/a-lone-appender-is-barred.md)
+- [A bit that is flipped on the way slows a recovery](bugs/a-flipped-heartbeat-slows-a-recovery.md)
+- [A change of a job's own name says EIO at a takeover on a full volume](bugs/a-name-is-in-doubt-on-a-full-volume.md)
+- [A job that reads its own file by sendfile is barred](bugs/sendfile-barred-its-job.md)
+- [A file's handle is stale after another client has lost a lock in it](bugs/a-handle-is-stale-beside-a-lost-lock.md)
 - [A change that was under way at a takeover failed its job](bugs/a-change-under-way-failed-its-job.md)
 - [A takeover with many open files stopped every call for tens of seconds](bugs/a-takeover-of-many-files-was-slow.md)
 - [After a kill in a directory's rename, `..` led to its old parent](bugs/a-half-made-rename-left-the-old-parent.md)

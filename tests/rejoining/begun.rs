@@ -1,7 +1,7 @@
 //! A change that its node has begun and not answered is made once, or fails if the volume cannot tell.
 
 use super::rig::{Fault, Job, Rig};
-use crate::common::wait_until;
+use crate::common::{Farm, Setup, wait_until};
 
 /// Each call, and what `look` then finds in the directories `d` and `e`.
 const CALLS: [(&str, &str); 8] = [
@@ -108,5 +108,27 @@ fn a_confirmed_change_is_not_lost_with_a_neighbours_that_came_after_it() {
     job.go("made");
     job.expect(&["job: done"]);
     neighbour.expect(&[]);
+    rig.finish();
+}
+
+#[test]
+fn an_allocation_of_many_steps_is_finished() {
+    let setup = Setup { mount_options: vec!["--rejoin"], size: "200T", ..Setup::default() };
+    let rig = Rig(Farm::with(3, setup));
+    let script = ("put('big'); fd = os.open('big', os.O_WRONLY)", "os.posix_fallocate(fd, 0, 10 << 30)");
+    interrupt(&rig, script, "fuse.allocate.after_change hold", "").expect(&["call: None"]);
+    assert_eq!(rig.path(1, "big").metadata().unwrap().len(), 10 << 30);
+    rig.shell("rm 1/big");
+    rig.finish();
+}
+
+#[test]
+fn an_allocation_that_has_filled_the_volume_says_so() {
+    let setup = Setup { mount_options: vec!["--rejoin"], size: "8G", ..Setup::default() };
+    let rig = Rig(Farm::with(3, setup));
+    let open = "put('ballast'); put('big'); os.posix_fallocate(os.open('ballast', os.O_WRONLY), 0, 2 << 30)
+fd = os.open('big', os.O_WRONLY); volume = os.statvfs('.')";
+    let call = "os.posix_fallocate(fd, 0, volume.f_blocks * volume.f_frsize - (1 << 30))";
+    interrupt(&rig, (open, call), "fuse.allocate.after_change hold", "").expect(&["call: ENOSPC"]);
     rig.finish();
 }

@@ -3,6 +3,7 @@
 //! Node 0 is the one that is replaced, and node 1 acts meanwhile.
 
 mod begun;
+mod bystanders;
 mod descriptors;
 mod ends;
 mod jobs;
@@ -10,6 +11,7 @@ mod losses;
 mod names;
 mod obstacles;
 mod quotas;
+mod refusals;
 pub mod rig;
 mod shell_jobs;
 mod supervisor;

@@ -21,7 +21,7 @@ use crate::inode::Inode;
 use crate::names::{CallId, SentUpdate};
 use crate::{Error, Fs, Renamed, Result, interrupt, peers};
 
-/// A change of more steps than this stays in doubt.
+/// A deed keeps this many of a file's latest states. If a crash goes back to an earlier one, the change stays in doubt.
 const STATES_MAX: usize = 16;
 
 /// Its encoding passes between releases, so a variant is never changed.
@@ -37,7 +37,7 @@ pub(crate) enum Deed {
     Committed(Renamed, Vec<Stamp>),
     Updated(Renamed, SentUpdate),
     Forwarded(CallId),
-    /// A change of one file, with each state that it has had from just before the call's first step.
+    /// A change of one file, with the latest states that it has had since just before the call's first step.
     Changed(FileId, Vec<State>, Option<Place>),
 }
 
@@ -117,10 +117,10 @@ impl Log {
             (Step::Change(inode, after), Deed::Changed(file, mut states, place))
                 if file == inode.id
                     && states.contains(&State::of(inode))
-                    && states.len() < STATES_MAX
                     && place.is_none_or(|it| Some(it) == self.place.get()) =>
             {
                 states.push(after);
+                states.drain(..states.len().saturating_sub(STATES_MAX));
                 Deed::Changed(file, states, self.place.get())
             }
             _ if self.is_repeated.get() => return Err(Error::InDoubt),
@@ -144,6 +144,11 @@ pub fn keep_deeds(keep: impl Fn(&[u8]) + 'static) {
 /// For a request to an owner, and for its answer.
 pub(crate) fn note(deed: impl FnOnce() -> Deed) {
     interrupt::with_log(|log| log.set(deed()));
+}
+
+/// Whether the running call must commit after this many `steps`, so that its deed keeps every state that a crash can leave.
+pub(crate) fn must_commit_after(steps: usize) -> bool {
+    steps > 0 && steps.is_multiple_of(STATES_MAX / 2) && interrupt::with_log(|_| ()).is_some()
 }
 
 /// The outcome of the running call, if an earlier node has made its change of names.

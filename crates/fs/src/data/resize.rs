@@ -48,6 +48,7 @@ impl Fs {
             matches!(allocate, Allocate::Reserve { keep_size: false } | Allocate::Zero { keep_size: false });
         let new_size = if grows { end } else { 0 };
         let (mut from, mut growth, has_hole) = (Some(offset), Growth::default(), Cell::new(false));
+        let mut steps = 0;
         while let Some(start) = from {
             let step = async |space: &Reservation| {
                 let locked = self.growable(handle.file(), space).await?;
@@ -79,6 +80,10 @@ impl Fs {
             }
             let is_first = start == offset && !has_hole.get();
             let stepped = async {
+                if crate::deed::must_commit_after(steps) {
+                    self.commit_all().await?;
+                }
+                steps += 1;
                 if !is_first {
                     interrupt::between_steps().await?;
                 }

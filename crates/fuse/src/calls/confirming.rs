@@ -12,11 +12,11 @@
 //! [`Adapter::confirm_change`], but no handler decides whether to.
 
 use allmend_env::{failpoint, now};
-use allmend_fs::{FileId, WRITE};
+use allmend_fs::{FileId, Unconfirmed, WRITE};
 
 use super::handles::{OpenFile, rights_for};
 use super::{Adapter, Answer, errno};
-use crate::protocol::abi::Opcode;
+use crate::protocol::abi::{NodeId, Opcode};
 
 impl Adapter {
     pub(super) fn confirms_everything(&self) -> bool {
@@ -51,6 +51,13 @@ impl Adapter {
         if rights_for(flags) & WRITE == 0 || self.is_exported() || self.confirms_everything() {
             self.confirm_change().await;
         }
+    }
+
+    /// Waits for every transaction that the refusal of a change to `inode` may rest on. False if it may rest on writes too.
+    pub(super) async fn confirm_refusal(&self, opcode: Opcode, inode: NodeId) -> bool {
+        !matches!(opcode, Opcode::Write | Opcode::Copy)
+            && self.file_of(inode).and_then(|it| self.fs.unconfirmed(it)) != Some(Unconfirmed::Writes)
+            && Box::pin(self.fs.commit_all()).await.is_ok()
     }
 
     /// Whether what `thread` writes through `open` must be confirmed at once, since a failed close would go unheard.

@@ -28,11 +28,13 @@ pub struct Admitted {
     unique: u64,
     mark: Rc<Cell<Option<Mark>>>,
     is_working: bool,
+    /// Whether it is a change that has been refused, for reasons that are all durable.
+    is_refusal_confirmed: Cell<bool>,
 }
 
 impl Admitted {
     pub fn replied(self) {
-        let Self { succession, unique, mark, is_working } = self;
+        let Self { succession, unique, mark, is_working, .. } = self;
         // In this order, or a successor could carry the copy out again.
         if !succession.precautions.kernel_resends {
             succession.tables.write_note(Note::Request(unique), &[]);
@@ -125,8 +127,13 @@ impl Adapter {
         if !succession.precautions.kernel_resends {
             succession.tables.keep_request(request);
         }
-        let mut admitted =
-            Admitted { succession: succession.clone(), unique, mark: Rc::default(), is_working: false };
+        let mut admitted = Admitted {
+            succession: succession.clone(),
+            unique,
+            mark: Rc::default(),
+            is_working: false,
+            is_refusal_confirmed: Cell::new(false),
+        };
         let answer = loop {
             if succession.phase.get() != Phase::Serving
                 && let Err(errno) = Box::pin(self.wait_outside(succession, opcode, kind, request)).await
@@ -144,7 +151,7 @@ impl Adapter {
                 (Some(unread), Err(Errno::NOTCONN)) if self.is_serving() => *request = unread,
                 _ => {
                     admitted.is_working = true;
-                    break self.put_on_record(succession, opcode, kind, handle, request, answer);
+                    break self.put_on_record(&admitted, opcode, kind, handle, request, answer);
                 }
             }
             succession.stop_working();
@@ -269,6 +276,10 @@ impl Adapter {
         if matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
             self.await_patience().await;
         }
+        // `ESTALE` only has the kernel look again, which must follow soon.
+        if kind == Kind::Change && answer.as_ref().is_err_and(|errno| *errno != Errno::STALE) {
+            admitted.is_refusal_confirmed.set(self.confirm_refusal(opcode, request.inode()).await);
+        }
         if matches!(answer, Err(Errno::IO)) && self.is_serving() {
             // The error may be the first sign of a fence.
             _ = Box::pin(self.fs.cluster().restate()).await;
@@ -290,7 +301,7 @@ impl Adapter {
     /// Notes all that `answer` makes true. The reply must follow in this turn.
     fn put_on_record(
         &self,
-        succession: &Succession,
+        Admitted { succession, is_refusal_confirmed, .. }: &Admitted,
         opcode: Opcode,
         kind: Kind,
         handle: Option<u64>,
@@ -318,7 +329,8 @@ impl Adapter {
         succession.note_dropped_writes(&self.fs);
         self.record_descriptor(succession, opcode, handle, shown, request, &answer);
         let inodes = [inode.as_deref(), found.as_deref()];
-        let is_confirmed = kind == Kind::Change && answer.is_ok() && !self.may_leave_to_close(opcode);
+        let is_confirmed = is_refusal_confirmed.get()
+            || kind == Kind::Change && answer.is_ok() && !self.may_leave_to_close(opcode);
         if self.record_risks(succession, (opcode, kind), handle, inodes, request.header.thread, is_confirmed)
         {
             // The kernel would show it to others without asking.

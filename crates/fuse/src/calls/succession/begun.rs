@@ -12,7 +12,7 @@ use rustix::io::Errno;
 
 use super::Succession;
 use crate::calls::{Adapter, Answer};
-use crate::protocol::abi::Opcode;
+use crate::protocol::abi::{FallocateIn, Opcode};
 use crate::protocol::request::Request;
 use crate::tables::{Deed, Record, Tables};
 
@@ -61,6 +61,13 @@ impl Adapter {
         if let Some(Mark(_, deed)) = inherited {
             may_be_made = Box::pin(self.fs.resume(&deed.get())).await.or(Err(Errno::IO))?;
         }
-        self.carry_out(opcode, request).await.map_err(|errno| if may_be_made { Errno::IO } else { errno })
+        let only_reserves = opcode == Opcode::Fallocate
+            && request.peek().is_ok_and(|it: FallocateIn| it.mode & !libc::FALLOC_FL_KEEP_SIZE == 0);
+        self.carry_out(opcode, request).await.map_err(|errno| match errno {
+            // These may always leave a part reserved.
+            Errno::NOSPC | Errno::DQUOT if only_reserves => errno,
+            _ if may_be_made => Errno::IO,
+            _ => errno,
+        })
     }
 }

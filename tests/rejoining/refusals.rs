@@ -1,0 +1,54 @@
+//! A change that is refused puts its job at no risk, and no refusal rests on a change that can be lost.
+
+use std::thread::sleep;
+use std::time::Duration;
+
+use super::rig::{Fault, Job, NO_COMMITS, Rig};
+
+const REMOVER: &str = "os.chdir('own'); os.stat('d'); pause(); say('at call')
+attempt('rmdir', lambda: os.rmdir('d')); pause('end'); attempt('job', lambda: put('done'))";
+
+/// Kills a node that has had the time to refuse the call of `job`.
+fn kill_after_call(rig: &Rig, job: &Job) {
+    job.go("half");
+    job.wait_for_log("at call");
+    sleep(Duration::from_millis(200));
+    rig.replace_node(Fault::Kill, || {});
+    job.go("end");
+}
+
+#[test]
+fn a_refused_job_is_not_barred_for_a_strangers_lost_change() {
+    let rig = Rig::new(&[]);
+    rig.shell("mkdir -p 0/own/d/sub 0/other");
+    let stranger = rig.job("os.chdir('other'); pause(); os.mkdir('sub')");
+    let job = rig.job(REMOVER);
+    rig.set_failpoints(NO_COMMITS);
+    stranger.go("half");
+    rig.node(0).wait_for_failpoint("journal.commit.before_write");
+    kill_after_call(&rig, &job);
+    job.expect(&["rmdir: ENOTEMPTY", "job: done"]);
+    stranger.expect(&[]);
+    rig.finish();
+}
+
+#[test]
+fn no_job_goes_on_that_was_refused_for_a_lost_name() {
+    let rig = Rig::new(&["--confirm-within", "1h"]);
+    rig.shell("mkdir -p 0/own/d");
+    let maker = rig.job(
+        "put('first'); os.chdir('own/d'); pause(); os.open('new', os.O_WRONLY | os.O_CREAT); pause('made')",
+    );
+    let job = rig.job(REMOVER);
+    rig.set_failpoints(NO_COMMITS);
+    maker.go("half");
+    // It may have to wait for a commit that gives it space.
+    sleep(Duration::from_millis(200));
+    kill_after_call(&rig, &job);
+    job.wait();
+    maker.go("made");
+    maker.wait();
+    let (log, is_lost) = (job.log(), !rig.path(1, "own/d/new").exists());
+    assert!(!(is_lost && log.contains("ENOTEMPTY") && log.contains("job: done")), "{log}");
+    rig.finish();
+}
