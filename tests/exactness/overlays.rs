@@ -236,7 +236,22 @@ fn a_right_that_is_taken_under_one_name_in_an_overlay_is_gone_under_the_other() 
 }
 
 #[test]
-fn nor_can_its_former_owner_truncate_it_there() {
+fn a_copy_up_costs_a_file_neither_its_open_descriptors_nor_copies_of_its_parts() {
+    let rig = Rig(Farm::new(1));
+    rig.shell(&format!("mkdir ../lower; printf pixels >../lower/plate; chmod 644 ../lower/plate; {LAY}"));
+    let reader = rig.job(
+        "os.chdir('../../merged'); os.setuid(1000); fd = os.open('plate', 0); pause(); attempt('read', lambda: os.read(fd, 9))",
+    );
+    let copier = "os.chdir('../../merged'); os.chmod('plate', 0o640); os.chmod('plate', 0o600)
+attempt('copied', lambda: os.copy_file_range(os.open('plate', 0), os.open('part', os.O_WRONLY | os.O_CREAT), 3))";
+    rig.start_job(0, copier).expect(&["copied: 3"]);
+    reader.expect(&["read: b'pixels'"]);
+    rig.shell("umount ../merged");
+    rig.finish();
+}
+
+#[test]
+fn a_former_owner_cannot_truncate_a_file_under_its_other_name_in_an_overlay() {
     allmend_env::known_bug("an-overlay-went-by-old-attributes", "he has emptied it", || {
         let farm = Farm::new(1);
         let said = farm.shell(&format!(

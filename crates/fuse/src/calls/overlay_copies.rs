@@ -11,7 +11,7 @@ use rustix::io::Errno;
 
 use super::handles::{Counted, rights_for};
 use super::{Adapter, errno};
-use crate::cache::inodes::{File, Inode};
+use crate::cache::inodes::{File, Inode, OverlaysCopy};
 use crate::protocol::abi::{Opcode, OpenIn, SetattrIn, XattrIn, set};
 use crate::protocol::request::Request;
 
@@ -20,14 +20,33 @@ pub fn is_metacopy_mark(name: &[u8]) -> bool {
     matches!(name, b"trusted.overlay.metacopy" | b"user.overlay.metacopy")
 }
 
+fn is_copied_beside(inode: &Inode, other: &Inode) -> bool {
+    other.id != inode.id && other.overlays_copy.get() != OverlaysCopy::Untaken
+}
+
+pub fn outdates_copies(opcode: Opcode, inode: &Inode) -> bool {
+    use Opcode::*;
+    matches!(opcode, Write | Copy | Fallocate | Setattr | Setxattr)
+        && inode.file.any_inode(|other| is_copied_beside(inode, other))
+}
+
+/// Whether a request needs [`Adapter::check_overlays_caller`].
+pub fn may_go_by_old_copy(opcode: Opcode, inode: &Inode) -> bool {
+    matches!(inode.overlays_copy.get(), OverlaysCopy::Old(_))
+        && matches!(opcode, Opcode::Open | Opcode::Setattr | Opcode::Setxattr)
+}
+
 impl Adapter {
     /// Gives the kernel's `inode` the file's mode and owner, and at least its size.
     pub(super) async fn prepare_overlays_copy(&self, inode: &Inode) -> Result<(), Errno> {
         let inode = &self.inode(inode.id)?;
         // Only an open inode has its size kept.
         let counted = Counted::new(inode, READ);
-        let attr = self.size_in_kernel(inode, false, false).await?;
+        inode.note_overlays_copy(OverlaysCopy::Taken);
+        let attr = self.fs.getattr_locked(inode.file.id, false).await.map_err(errno)?;
+        self.cache.raise_unless_current(&inode.file, attr.size).await;
         drop(counted);
+        let attr = self.fs.getattr(inode.file.id).await.map_err(errno)?;
         let told = inode.attributes.told();
         if (told.mode & !libc::S_IFMT, told.uid, told.gid) != (attr.permissions, attr.uid, attr.gid) {
             self.cache.bring_mode(inode, &attr).await;
@@ -35,17 +54,15 @@ impl Adapter {
         Ok(())
     }
 
-    /// Must see each request while there may be an overlay. True if the request needs [`Adapter::check_overlays_caller`].
-    pub(super) fn may_go_by_old_copy(&self, opcode: Opcode, inode: &Inode) -> bool {
-        use Opcode::*;
-        let file = &inode.file;
-        if matches!(opcode, Write | Copy | Fallocate | Setattr | Setxattr)
-            && !file.id.is_directory()
-            && file.any_inode(|other| other.id != inode.id)
-        {
-            file.has_changed_beside_alias.set(true);
-        }
-        file.has_changed_beside_alias.get() && matches!(opcode, Open | Setattr | Setxattr)
+    /// Must come before a change through `inode`, if [`outdates_copies`] says so.
+    pub(super) async fn outdate_copies(&self, inode: &Inode) -> Result<(), Errno> {
+        let size = self.fs.getattr(inode.file.id).await.map_err(errno)?.size;
+        inode.file.for_each_inode(|other| {
+            if is_copied_beside(inode, other) {
+                other.note_overlays_copy(OverlaysCopy::Old(size));
+            }
+        });
+        Ok(())
     }
 
     /// Fails if `request` is an overlay's, whose own caller has no right to it. The request names the overlay's mounter.
@@ -57,6 +74,10 @@ impl Adapter {
     ) -> Result<(), Errno> {
         let (kernel, thread) = (&self.cache.kernel, request.header.thread);
         if !kernel.is_within(thread, "ovl_").await || kernel.is_within(thread, "ovl_copy_up").await {
+            return Ok(());
+        }
+        // After a copy-up, an overlay opens the file again for each old descriptor.
+        if opcode == Opcode::Open && !kernel.is_within(thread, "path_openat").await {
             return Ok(());
         }
         let present = self.fs.permissions(file.id).await.map_err(errno)?;

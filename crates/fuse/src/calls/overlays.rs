@@ -22,7 +22,7 @@ use rustix::io::Errno;
 use super::overlay_copies::is_metacopy_mark;
 use super::sightings::make_room;
 use super::{Adapter, errno};
-use crate::cache::inodes::{Inode, Name};
+use crate::cache::inodes::{Inode, Name, OverlaysCopy};
 use crate::cache::receipts::Receipt;
 use crate::kernel::Sight;
 use crate::protocol::abi::{NodeId, Opcode, XattrIn};
@@ -164,6 +164,7 @@ impl Adapter {
         if !self.overlays.is_met.get() || !self.cache.kernel.is_within(thread, "ovl_").await {
             return Ok(());
         }
+        source.note_overlays_copy(OverlaysCopy::Taken);
         let names = self.fs.listxattr(source.file.id).await.map_err(errno)?;
         // A copy-up gives its temporary file a first name by a link.
         let is_second_name = names.iter().any(|name| is_metacopy_mark(name))
