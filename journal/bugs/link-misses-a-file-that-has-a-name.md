@@ -19,11 +19,21 @@ the kernel is made to discard every other reply about that inode. No program is 
 An ordinary user's node can reach only open files in that way. The node gives up after 5 s, or when other replies have crossed its own 20 times.
 
 An independent tester found the same after `link` and `unlink` on one node, with a `linkat` of the open file. So an `unlink` does likewise if the file is open by that name.
-At first it did not for an `O_PATH` descriptor, whose count was stored only at a later lookup. That missed a `linkat` that overlapped the `unlink`, so now every `unlink` that leaves a name does it.
-Done naively, that took 44 ms where it had taken 0.6 ms, since the store waits for the last timeout to end. So the node first looks at the kernel's count, and stores none if that is two or more.
-
-What is left is a name that comes during an `unlink` which the directory's owner makes, of a file that is not open. To learn of it, each removal in a shared directory would fetch the file's lock. A `link` by path that races the `unlink` of its source may rightly say `ENOENT`.
+It does not for an `O_PATH` descriptor, since removing a tree of hard links would then wait at each. But a `linkat` looks its new name up before `vfs_link` reads the count.
+So an inode that the kernel has not forgotten after the `unlink` gets its count during that lookup, or after 0.1 s (`calls/recounts.rs`). That misses a `linkat` that overlaps the `unlink`,
+and a name that came during an `unlink` which the directory's owner made. A `link` by path that races the `unlink` of its source may rightly say `ENOENT`.
 Nothing is stored in the root of a mount without file handles, unless the caller has the file open. A second tester showed that the node's `stat` then waited 5 s for the call itself (`the_removal_of_an_open_link_in_the_root_does_not_wait_for_itself`).
+
+## What was tried
+
+To store the count before every `unlink` that leaves a name returns. That closed the race, but the store must wait for the inode's last timeout to end, with the directory locked. A second version first looked at the kernel's count.
+
+| Milliseconds, in a test build | As it is | Always stored | Stored if below two |
+|---|--:|--:|--:|
+| `stat` and `unlink` of one of two names | 0.6 | 44 | 0.6 |
+| Publishing by create, `link` and `unlink` | 1.6 | 45 | 46 |
+
+Both were undone. They let a node publish only 22 files a second in a directory, to prevent a false error that no run has shown.
 
 ## Test
 
@@ -32,11 +42,12 @@ Nothing is stored in the root of a mount without file handles, unless the caller
 
 ## Cost
 
-A rename that replaces a file, or an `unlink` of an open one, reads that file's attributes once more, and any removal that leaves a name looks at the kernel's inode, on another thread.
+A rename that replaces a file, or an `unlink` of an open one, reads that file's attributes once more, and makes a `stat` if it has another name.
 
-| Milliseconds, in a test build | Stored at a later lookup | Always stored | Stored if below two (chosen) |
-|---|--:|--:|--:|
-| `stat` and `unlink` of one of two names | 0.6 | 44 | 0.6 |
-| Publishing by create, `link` and `unlink` | 1.6 | 45 | 46 |
+## The second attempt
 
-So a node publishes only 22 files a second in one directory in that way. The fix was once undone for this, and then restored: a right answer comes before speed.
+Speed is no reason to undo a fix, so `73077f50` stored the count before every such `unlink` again. That made an ordinary program fail: `git` publishes each object by `link` and `unlink`,
+and `git_commits_on_one_node_and_passes_its_own_fsck_on_another` ran out of time in every run, with 46 ms for each of 1,157 objects.
+
+The time is the wait for the inode's last timeout. Without that wait a `stat` on another thread could show old attributes, and the node hears of no `O_PATH` descriptor by which to spare other files.
+So the new bug could not be mended. It stalls plain use, where the old one is a false error in a race, and the fix was undone again.

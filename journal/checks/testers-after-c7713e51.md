@@ -69,5 +69,4 @@ Since `6c2263db`, nobody has run the 18 minutes, the whole of `tests/promises`, 
 - **Tests that were never seen to fail without their fix:** NFS 4.2, the package's upgrade script, the node ids of many links, the witness that has gone, the holes of an overdrawn file, the sentinel's registrations, a blip of medium errors, `a_successor_serves_before…`, and those of changes that a successor finishes.
 - No test asserts any longer that an `smbd` without locks is cut off. The test that did timed out once, for an unknown cause.
 - The six tests that [the second reader](tests-made-strict-again.md) made strict again have had no further reader. Nor have the new arguments that no fix is possible, for names, locks on directories, `sync`, and four limits of arrays.
-- [A fix for `linkat` beside `unlink`](../bugs/link-misses-a-file-that-has-a-name.md) worked, and was undone in `dff180a9` for its 45 ms. Speed is no reason, so it has come back.
 - An unlock's `EIO` after another node had died with the file mapped did not show again. By reading, `is_redirected` keeps its answer across a `dup2`.

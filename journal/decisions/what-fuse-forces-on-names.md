@@ -54,8 +54,9 @@ The check is in the VFS, so NFS and CephFS have it too, and by cached dentries.
 
 ## `linkat` of a file whose count has fallen to zero
 
-`vfs_link` does refuse a count of zero without a request. But the count is the server's to set. [The node sets it before an `unlink` returns](../bugs/link-misses-a-file-that-has-a-name.md), at up to 40 ms each,
-since nothing says which files have an `O_PATH` descriptor. An ordinary user's node cannot reach such an inode at all.
+`vfs_link` does refuse a count of zero without a request. But the count is the server's to set, and `linkat` looks up its new name first. [The node now sets it then](../bugs/link-misses-a-file-that-has-a-name.md).
+A `linkat` that has passed its last request before the `unlink` ends is left. Only a store before every `unlink` returns could help that, at up to 40 ms each, since nothing says which files have an `O_PATH` descriptor.
+An ordinary user's node cannot reach such an inode at all.
 
 ## One hard link renamed onto another
 

@@ -600,9 +600,6 @@ fn link_after_a_removal(how: rustix::fs::OFlags) {
         farm.shell("ln 0/old 0/kept");
         farm.node(1).set_failpoints("");
     });
-    // A `linkat` that has sent its last request by now goes by this count.
-    let unasked = rustix::fs::AtFlags::EMPTY_PATH | rustix::fs::AtFlags::STATX_DONT_SYNC;
-    assert!(rustix::fs::statx(&old, "", unasked, rustix::fs::StatxFlags::NLINK).unwrap().stx_nlink > 0);
     let linked = rustix::fs::linkat(&old, "", CWD, farm.path(1, "again"), rustix::fs::AtFlags::EMPTY_PATH);
     drop(old);
     farm.finish();

@@ -317,11 +317,6 @@ pub trait Kernel {
     /// An inode's `i_size`, by a call that sends no request for it. `None` if it cannot be reached.
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>>;
 
-    /// The same for its count of links.
-    fn links_of(&self, _inode: NodeId) -> LocalBoxFuture<'static, Option<u32>> {
-        Box::pin(async { None })
-    }
-
     /// The same for the attributes by which it checks permissions. Unless the inode `is_open`, only a file handle is tried.
     fn rights_of(&self, inode: NodeId, is_open: bool) -> LocalBoxFuture<'static, Option<Rights>>;
 

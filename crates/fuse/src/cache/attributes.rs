@@ -391,40 +391,27 @@ impl Cache {
         (inode.attributes.told(), Timeout::NONE)
     }
 
-    /// Has `inode`, whose file has so many `links` left, keep a count of at least two until `thread` has acted on the
+    /// Has `inode` store one more than the `links` that its file has left, and keep that until `thread` has acted on the
     /// reply that must follow at once. The kernel then takes one off (`fuse_entry_unlinked`), and at zero refuses `link`.
     pub async fn allow_for_lost_link(&self, inode: Rc<Inode>, links: u32, thread: u32) {
         let state = &inode.attributes;
         state.is_losing_link.set(true);
-        // Nearly always it has a link to lose. The notification keeps a reply that is on its way from changing that.
-        let has_enough = self.try_expire(&inode)
-            && matches!(
-                allmend_env::timeout(STORE_LINKS_MAX, self.kernel.links_of(inode.id)).await,
-                Ok(Some(2..))
-            );
-        if !has_enough {
-            self.store_links(&inode, links).await;
-        }
-        let (receipt, kernel) = (self.receipts.expect(thread), self.kernel.clone());
-        spawn(async move {
-            receipt.wait(&*kernel).await;
-            inode.attributes.is_losing_link.set(false);
-        });
-    }
-
-    async fn store_links(&self, inode: &Inode, links: u32) {
-        let state = &inode.attributes;
         state.unsettle();
         state.outlast_timeout().await;
         state.told.update(|told| abi::Attr { nlink: links, ..told });
         let give_up = now() + STORE_LINKS_MAX;
         for _ in 0..STORE_LINKS_TRIES {
             let expiries = state.expiries.get();
-            self.stat_ourselves(inode, give_up.saturating_duration_since(now())).await;
+            self.stat_ourselves(&inode, give_up.saturating_duration_since(now())).await;
             if state.expiries.get() == expiries {
                 break;
             }
         }
+        let (receipt, kernel) = (self.receipts.expect(thread), self.kernel.clone());
+        spawn(async move {
+            receipt.wait(&*kernel).await;
+            inode.attributes.is_losing_link.set(false);
+        });
     }
 
     /// The attributes for the reply to a `CREATE`, from which the kernel makes the inode whenever `thread` runs.

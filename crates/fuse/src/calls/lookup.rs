@@ -113,6 +113,9 @@ impl Adapter {
             (Err(Errno::NOENT), Some(known)) => Outcome::Contradiction(known),
             _ => Outcome::Other,
         });
+        if matches!(told, Err(Errno::NOENT)) && self.recounts.are_due() {
+            Box::pin(self.recount_before_link(thread)).await;
+        }
         let (sighting, kind) = told.as_ref().map_or((Sighting::Nothing, None), |told| (told.1, Some(told.2)));
         self.note_contradiction(thread, &name, expected, sighting);
         // One that sends its call back is no part of the second try.

@@ -23,7 +23,7 @@ use crate::kernel::Purpose;
 use crate::protocol::request::Request;
 
 /// Time for the kernel to forget an inode, and well within that for which a removed file stays.
-const FORGOTTEN_WITHIN: Duration = Duration::from_millis(100);
+pub(super) const FORGOTTEN_WITHIN: Duration = Duration::from_millis(100);
 
 /// How often the node looks whether an open directory that has an owner elsewhere has been removed. It too is well within that time.
 const KEEP_POLL: Duration = Duration::from_millis(200);

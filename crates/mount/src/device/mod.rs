@@ -437,11 +437,7 @@ impl Kernel for Device {
     }
 
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
-        self.own_calls.stored(inode).map(|it| Some(it?.stx_size)).boxed_local()
-    }
-
-    fn links_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u32>> {
-        self.own_calls.stored(inode).map(|it| Some(it?.stx_nlink)).boxed_local()
+        self.own_calls.size_of(inode).boxed_local()
     }
 
     fn rights_of(&self, inode: NodeId, is_open: bool) -> LocalBoxFuture<'static, Option<Rights>> {

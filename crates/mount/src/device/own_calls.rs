@@ -131,11 +131,12 @@ impl OwnCalls {
         }
     }
 
-    /// Starts a `statx` that sends no request.
-    pub fn stored(&self, inode: NodeId) -> impl Future<Output = Option<Statx>> + use<> {
+    /// Starts a `statx` that sends no request. The result is the size, unless it has failed.
+    pub fn size_of(&self, inode: NodeId) -> impl Future<Output = Option<u64>> + use<> {
         let inode = self.handle(inode);
-        let look = move |shared: &Shared| statx(&*shared.reach(inode)?, AtFlags::STATX_DONT_SYNC);
-        self.spawn(look).map(|(_, seen)| seen)
+        let size =
+            move |shared: &Shared| Some(statx(&*shared.reach(inode)?, AtFlags::STATX_DONT_SYNC)?.stx_size);
+        self.spawn(size).map(|(_, size)| size)
     }
 
     /// See [`Kernel::rights_of`](allmend_fuse::Kernel::rights_of).
