@@ -55,3 +55,5 @@ But the word names only a thread, so every living node must first vouch that it 
 A wake-up from another node takes from 20 ms to a second. While a writable mapping keeps losing its pages, the search takes up to a twentieth of a core, and more where one search takes over 50 ms.
 
 A sync by a program with such shared memory takes one more write-back and commit. While a node has the pages of such a file, every sync there looks at its caller's descriptors.
+
+A sync at first listed its caller's descriptors twice for each shared file. A tester (a model) measured 2.6 s for a bystander with 1,000 descriptors beside 100 such files. It now lists them once.

@@ -237,10 +237,10 @@ pub trait Kernel {
         Box::pin(async { Some(true) })
     }
 
-    /// Whether `thread`, which is waiting for a reply, is seen to have the file with the number `ino` open. In an `fcntl`,
+    /// Which of the files with the numbers `among` `thread` is seen to have open, while it waits for a reply. In an `fcntl`,
     /// only the descriptor of that call counts.
-    fn keeps_descriptor(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
+    fn kept_open(&self, _thread: u32, _among: BTreeSet<u64>) -> LocalBoxFuture<'static, BTreeSet<u64>> {
+        Box::pin(async { BTreeSet::new() })
     }
 
     /// Whether `thread` is seen to have the file with the number `ino` as its standard output or error.

@@ -151,7 +151,7 @@ impl Adapter {
         outcome?;
         // It may have closed only a copy.
         let ino = open.handle.file().block().0;
-        if has_closed && !self.cache.kernel.keeps_descriptor(thread, ino).await {
+        if has_closed && self.cache.kernel.kept_open(thread, [ino].into()).await.is_empty() {
             _ = self.fs.unlock(&open.handle, locker, Claim::WHOLE_FILE);
             return Err(Errno::BADF);
         }

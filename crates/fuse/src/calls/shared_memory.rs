@@ -21,10 +21,12 @@ impl Adapter {
         shared.retain(|(inode, _)| self.fs.presumes_loss(inode.file.id));
         shared.sort_by_key(|(inode, _)| inode.file.id);
         shared.dedup_by_key(|(inode, _)| inode.file.id);
-        let is_seen_with = |file: FileId| self.cache.kernel.keeps_descriptor(thread, file.block().0);
+        let files = shared.iter().flat_map(|(inode, _)| [inode.file.id, synced]);
+        let open = self.cache.kernel.kept_open(thread, files.map(|file| file.block().0).collect()).await;
+        let is_seen_with = |file: FileId| open.contains(&file.block().0);
         for (inode, open) in shared {
             // A caller that is not even seen with the file that it syncs may have any.
-            if is_seen_with(inode.file.id).await || !is_seen_with(synced).await {
+            if is_seen_with(inode.file.id) || !is_seen_with(synced) {
                 let confirmation = self.fs.confirmation(&open.handle);
                 self.collect_stores_of(&inode.file, thread).await?;
                 confirmation.await.map_err(errno)?;

@@ -1,5 +1,7 @@
 //! Which descriptors a caller has of a file.
 
+use std::collections::BTreeSet;
+
 use crate::callers::procfs::read;
 use crate::callers::syscall::registers;
 use crate::mountpoint::Connection;
@@ -7,13 +9,20 @@ use crate::mountpoint::Connection;
 /// To look at more descriptors would take longer than to read the machine's list of locks, which can wait for milliseconds.
 const SEARCHED_MAX: usize = 64;
 
-/// See [`Kernel::keeps_descriptor`](allmend_fuse::Kernel::keeps_descriptor). To list descriptors takes less than to see the call.
-pub fn keeps_descriptor(thread: u32, ino: u64) -> bool {
+/// See [`Kernel::kept_open`](allmend_fuse::Kernel::kept_open). To list descriptors takes less than to see the call.
+pub fn kept_open(thread: u32, among: &BTreeSet<u64>) -> BTreeSet<u64> {
+    let sought = |fd: &str| file_of(thread, fd).filter(|ino| among.contains(ino));
     if let Some((libc::SYS_fcntl, [fd, ..])) = registers(thread) {
-        return is_open_on(thread, &(fd as u32).to_string(), ino);
+        return BTreeSet::from_iter(sought(&(fd as u32).to_string()));
     }
-    let all = std::fs::read_dir(format!("/proc/{thread}/fdinfo")).into_iter().flatten().flatten();
-    all.map(|entry| entry.file_name()).any(|fd| is_open_on(thread, &fd.to_string_lossy(), ino))
+    let mut all = std::fs::read_dir(format!("/proc/{thread}/fdinfo")).into_iter().flatten().flatten();
+    let mut found = BTreeSet::new();
+    while found.len() < among.len()
+        && let Some(entry) = all.next()
+    {
+        found.extend(sought(&entry.file_name().to_string_lossy()));
+    }
+    found
 }
 
 /// See [`Kernel::has_as_output`](allmend_fuse::Kernel::has_as_output).
@@ -47,8 +56,13 @@ pub fn write_lease_in(line: &str, (major, minor): (u32, u32)) -> Option<(u32, u6
 
 /// This makes no call on the file. A descriptor that only holds a path does not count, since its close ends no lock.
 fn is_open_on(thread: u32, fd: &str, ino: u64) -> bool {
+    file_of(thread, fd) == Some(ino)
+}
+
+/// The number of the file that a descriptor has open.
+fn file_of(thread: u32, fd: &str) -> Option<u64> {
     let number = numbers_of(thread, fd);
-    number("ino:", 10) == Some(ino) && number("flags:", 8).is_some_and(|it| it & libc::O_PATH as u64 == 0)
+    number("ino:", 10).filter(|_| number("flags:", 8).is_some_and(|it| it & libc::O_PATH as u64 == 0))
 }
 
 /// The flags of an open file, as `F_GETFL` gives them.

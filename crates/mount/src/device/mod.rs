@@ -305,8 +305,8 @@ impl Kernel for Device {
         crate::callers::descriptors::has_as_output(thread, ino)
     }
 
-    fn keeps_descriptor(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || crate::callers::descriptors::keeps_descriptor(thread, ino));
+    fn kept_open(&self, thread: u32, among: BTreeSet<u64>) -> LocalBoxFuture<'static, BTreeSet<u64>> {
+        let look = spawn_blocking(move || crate::callers::descriptors::kept_open(thread, &among));
         look.map(Result::unwrap_or_default).boxed_local()
     }
 
