@@ -45,3 +45,8 @@ An upgrade can fail one sync falsely, for a program as above on a machine where 
 
 One `O_DIRECT` read of 400 MiB from a local disk, and its `msync`, took 6.7 s where they had taken 6.1. A further `msync` of one store took 110 ms for 20, while the source stayed open.
 Four seconds after its close the node had 320 descriptors again, for 2,369. These are single runs, of a development build against a release build.
+
+## The fix stalled a node
+
+A tester (a model) gave one job 2,000 mappings, 64 threads and an idle `O_DIRECT` descriptor, and had another store to 2,000 files. The node stood still for 14 s and was replaced.
+Each thread had added every mapping to one list, which was searched for each shelf. The targets are now kept by file, and once each. Only the tester's script shows this.

@@ -5,10 +5,12 @@
 //! own, and go last.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_env::{Instant, now, sleep, spawn};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Shelf;
 use crate::cache::Cache;
@@ -36,14 +38,22 @@ const LOOK_MAX: Duration = Duration::from_secs(1);
 pub struct Copiers {
     /// When the last look began that has ended, and what it has found.
     as_of: Cell<Instant>,
-    targets: RefCell<Vec<FileBytes>>,
+    targets: RefCell<FxHashMap<u64, FxHashSet<Range<u64>>>>,
     looking_since: Cell<Option<Instant>>,
 }
 
 impl Copiers {
+    fn set_targets(&self, found: Vec<FileBytes>) {
+        let mut targets = self.targets.borrow_mut();
+        targets.clear();
+        for (ino, bytes) in found {
+            targets.entry(ino).or_default().insert(bytes);
+        }
+    }
+
     fn aim_at(&self, file: &File, shelf: &Shelf) -> bool {
         let targets = self.targets.borrow();
-        targets.iter().filter(|(ino, _)| *ino == file.id.block().0).any(|(_, bytes)| {
+        targets.get(&file.id.block().0).into_iter().flatten().any(|bytes| {
             shelf.witnesses.iter().any(|(it, _)| it.bytes.start < bytes.end && bytes.start < it.bytes.end)
         })
     }
@@ -112,7 +122,7 @@ impl Cache {
             let found = cache.copies_under_way(Copies::Possible).await;
             cache.copiers.looking_since.take();
             if let Some(targets) = found {
-                cache.copiers.targets.replace(targets);
+                cache.copiers.set_targets(targets);
                 cache.copiers.as_of.set(began);
                 cache.retire_needless();
             }
