@@ -59,6 +59,13 @@ A program that seeks back and then uses offset -1 is refused too, on those kerne
 A plain `write` into the bytes that such an operation has just transferred is now refused as well, and a plain `read` of those that it has read, even after an `lseek`. That costs a look at each write by a ring or with `O_DIRECT`.
 `a_plain_call_follows_a_rings_transfer_at_the_position_or_is_refused` shows it.
 
+## Across a takeover
+
+`tests/promises` found records twice in one read, in the round of `rejoin` with seed 6012. A successor did not know how far its predecessor had answered, and began again.
+It now looks at a thread's first reads through an inherited descriptor, and ends short a queued try of which it knows nothing. The test is `a_read_that_a_takeover_interrupts_gets_its_bytes_once`.
+
+By reading, a linked read can get `EINTR` for that, among the first 128. And a successor still knows nothing of unfinished direct writes, or of transfers at the position.
+
 ## What is left
 
 - **A plain `read` after a ring's write at offset -1 still starts from the old position.** It cannot be told from one that reads back after an `lseek`. So does any call after an entry that cannot be seen, after a read that a worker makes unannounced or that is not the ring's first of that descriptor, or with a transfer at an offset in between.

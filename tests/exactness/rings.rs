@@ -318,6 +318,27 @@ fn expect_long_reads_kept(between_reads: impl Fn(&Farm)) {
 
 /// Linux 6.18 asks for the rest of a short read at the offset where that began.
 #[test]
+fn a_read_that_a_takeover_interrupts_gets_its_bytes_once() {
+    use crate::rejoining::rig::{Fault, Rig};
+    let rig = Rig::new(&[]);
+    rig.put("log", "first");
+    let source = File::open(rig.path(0, "log")).unwrap();
+    rig.set_failpoints("fuse.read.begin hold 1");
+    let reader = std::thread::spawn(move || {
+        let (ring, mut buffer) = (Ring::new(0), vec![0; PAGE]);
+        let count = ring.result(ring.push(transfer(READ, &source, buffer.as_mut_ptr(), PAGE)));
+        buffer[..usize::try_from(count).unwrap()].to_vec()
+    });
+    // A kernel that moves the position sends no second request.
+    wait_until("its second try", || {
+        reader.is_finished() || rig.node(0).log().contains("failpoint fuse.read.begin")
+    });
+    rig.replace_node(Fault::Kill, || {});
+    assert_eq!(String::from_utf8_lossy(&reader.join().unwrap()), "first");
+    rig.finish();
+}
+
+#[test]
 fn reads_across_the_end_of_a_file_get_its_bytes_once() {
     let farm = Farm::new(1);
     for (length, room, open_flags) in [

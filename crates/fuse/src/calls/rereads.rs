@@ -38,10 +38,15 @@ const TRIES_MAX: u32 = 100;
 /// Each page gives a request at least one byte, so the kernel follows no shorter one with another in the same try.
 const CUT_BYTES_MIN: u32 = 256;
 
+/// How many of a thread's first reads after a takeover may be the rest of earlier ones.
+const DOUBTED_MAX: u32 = 128;
+
 /// The reads through one descriptor, by their threads.
 #[derive(Default)]
 pub struct Rereads {
     is_used_by_ring: Cell<bool>,
+    /// Whether an earlier node has served it, and may have left reads unfinished.
+    pub is_inherited: Cell<bool>,
     threads: RefCell<FxHashMap<u32, Reader>>,
     /// These three serve `calls/positions.rs`.
     pub read: Run,
@@ -59,6 +64,8 @@ struct Reader {
     /// Whether its last request was a write with `O_DIRECT`.
     has_written: bool,
     unfinished_writes: u32,
+    /// How many of its requests have been looked at, since they might continue an earlier node's read.
+    doubted: u32,
 }
 
 /// How far a read has come.
@@ -141,6 +148,25 @@ impl Adapter {
             it.unfinished_writes -= u32::from(is_rewrite);
         });
         if is_rewrite { Err(Errno::INTR) } else { Ok(()) }
+    }
+
+    /// Ends a read short if an earlier node has answered its first try, since nothing tells how far that came.
+    pub(super) async fn refuse_inherited_try(
+        &self,
+        rereads: &Rereads,
+        thread: u32,
+        offset: u64,
+    ) -> Result<(), Errno> {
+        let is_in_doubt = rereads.with(thread, |reader| {
+            let is_early = reader.doubted < if rereads.is_used_by_ring.get() { DOUBTED_MAX } else { 1 };
+            reader.doubted += u32::from(is_early);
+            is_early && !reader.unfinished.iter().any(|it| it.offsets.contains(&offset))
+        });
+        let kernel = &self.cache.kernel;
+        let is_another = is_in_doubt
+            && kernel.is_within(thread, "io_issue_sqe").await
+            && kernel.is_in_queued_try(thread).await;
+        if is_another { Err(Errno::INTR) } else { Ok(()) }
     }
 
     async fn is_in_another_try(&self, rereads: &Rereads, thread: u32) -> bool {

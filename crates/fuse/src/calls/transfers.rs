@@ -32,6 +32,9 @@ impl Adapter {
         if flags & abi::TRANSFER_LOCK_OWNER == 0 {
             return self.fill(inode, &open, bytes, request).await;
         }
+        if self.cache.features.rereads_from_start && open.rereads.is_inherited.get() {
+            Box::pin(self.refuse_inherited_try(&open.rereads, request.header.thread, offset)).await?;
+        }
         let read = async |offset, size| self.read_direct(inode, &open, offset, size, request).await;
         if self.cache.features.rereads_from_start && open.rereads.concern(file_flags) {
             return Box::pin(self.read_for_ring(&open, request.header.thread, asked, read)).await;

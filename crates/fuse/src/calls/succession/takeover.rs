@@ -244,7 +244,9 @@ impl Adapter {
             }
             let mapper = self.mapper_for(inode, flags).await;
             self.handles.as_number(number, || self.opened(inode, handle, flags, mapper));
-            self.handle(number).expect("it was added").may_be_in_a_call.set(descriptor.may_be_in_a_call());
+            let open = self.handle(number).expect("it was added");
+            open.may_be_in_a_call.set(descriptor.may_be_in_a_call());
+            open.rereads.is_inherited.set(true);
             last = Some(to_wire(&attr));
         }
         if inode.file.is_mapped() {
