@@ -488,6 +488,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`fsck` took a snapshot for mounted](bugs/fsck-took-a-snapshot-for-mounted.md)
 - [After a blackout with a full table of registrations, nothing could mount](bugs/full-table-of-registrations-locks-everybody-out.md)
 - [Ganesha kept files open](bugs/ganesha-kept-files-open.md)
+- [Ganesha left a read unanswered](bugs/ganesha-left-a-read-unanswered.md)
 - [Ganesha acted as root for its clients](bugs/ganesha-acted-as-root.md)
 - [A garbled read made a sound volume count as damaged](bugs/garbled-read-counts-as-damage.md)
 - [`getcwd` below a moved directory shows the old path while a parent is busy](bugs/getcwd-below-a-moved-directory-shows-the-old-path.md)

@@ -15,6 +15,11 @@ Each tester was a model, had Linux 6.18, and wrote none of the code. Each bug ha
 | `f300ff80` | The fixes since `708331cc`, and the trash and quotas on a full volume | 6, one of them also above | 4 |
 | Up to `4438d1de` | Clocks in the trash, quotas for holes, appends, finished changes | 4 | 4 |
 | Up to `dff180a9` | Sums through 164 kills, the table's copy, confirmed writes, moves | 3 | 3 |
+| `bc043f5e` | A record of calls and of races between two nodes, against the promises | 3 | 0 of the 2 that could be compared |
+| `bc043f5e` | Full and thin volumes, upgrades, snapshots, refused resets | 6, one of them also above | Most were not compared |
+| `bc043f5e` | Overlays, containers, Ganesha and Samba | 12 | 3 |
+| Up to `c9afb105` | Overlays, links and rights | 4 | 4 |
+| Up to `c9afb105` | Mappings, LMDB and witnesses | 3 | 3 |
 
 The record on `38eab440` had 613,286 calls and 9,046 shell jobs, under 420 random faults. No confirmed data was lost, no read was stale, and `fsck` was clean. Eight of its nine finds took an aimed fault.
 Of the 322 promises, 55 held, 15 held in part, 14 broke and 238 were not reached. An earlier record, of `c7713e51` itself, had 171 that held, 14 that broke and 137 that it did not reach.
@@ -22,6 +27,9 @@ Of the 322 promises, 55 held, 15 held in part, 14 broke and 238 were not reached
 The record on `f300ff80` had 1.04 million calls under 441 faults, and lost no confirmed data. 60 promises held, 20 held in part, 8 broke and 234 were not reached.
 One of its twelve runs, with nodes of both releases, had a torn append on an old node and 14 sizes or reads in mid-record. Killed jobs lingered for up to 9.7 s during faults. Neither is traced.
 `scripts/test-under-systemd` passed on `f300ff80`, with a package made by hand.
+
+The record on `bc043f5e` had 826,341 calls under 194 faults, and lost no confirmed data. With the project's own scenes it reached 126 promises, of which 105 held and 21 broke.
+Killed jobs stayed in `fuse_flush` for over 2 s. Another tester saw `grow` fail once on a full thin disk, and a hard-linked FIFO say `ESTALE` in an overlay. A third saw LMDB commit four times more slowly beside a busy mapping. None of these is traced.
 
 ## 2,000 faults under shell jobs
 
@@ -69,4 +77,4 @@ Since `6c2263db`, nobody has run the 18 minutes, the whole of `tests/promises`, 
 - **Tests that were never seen to fail without their fix:** NFS 4.2, the package's upgrade script, the node ids of many links, the witness that has gone, the holes of an overdrawn file, the sentinel's registrations, a blip of medium errors, `a_successor_serves_before…`, and those of changes that a successor finishes.
 - No test asserts any longer that an `smbd` without locks is cut off. The test that did timed out once, for an unknown cause.
 - The six tests that [the second reader](tests-made-strict-again.md) made strict again have had no further reader. Nor have the new arguments that no fix is possible, for names, locks on directories, `sync`, and four limits of arrays.
-- An unlock's `EIO` after another node had died with the file mapped did not show again. By reading, `is_redirected` keeps its answer across a `dup2`.
+- An unlock's `EIO` after another node had died with the file mapped did not show again.
