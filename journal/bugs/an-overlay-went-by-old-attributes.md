@@ -30,6 +30,9 @@ A tester (a model) found them within minutes.
 - An overlay opens a file again for each old descriptor after a copy-up. That was judged as a new `open`, so a `chmod` made a `read` fail. The test of both is `a_copy_up_costs_a_file_neither_…`.
 - The lookup waited until the kernel had the file's latest size, which never came beside another node's appends. It now raises the size once, as an `open` does. Only the tester's script shows that.
 
+Another tester found that the finer mark had opened two holes again. A successor took no inode for copied (`so_it_is_if_it_was_linked_before_an_upgrade`).
+And a name that was first found during a write under another was not marked, which only his script shows. Now every inherited inode counts as copied, and a lookup beside a writer marks its own.
+
 ## What is left
 
 By reading: under the other name, a `truncate`, a change of times or of another attribute, and the set-ID bits of a program still go by the old mode and owner. A right that was given is not seen there.

@@ -208,6 +208,15 @@ fn a_file_that_has_grown_under_its_other_name_in_an_overlay_is_copied_whole() {
 }
 
 #[test]
+fn so_it_is_if_it_was_linked_before_an_upgrade() {
+    let rig = Rig::new(&[]);
+    rig.shell(&format!("{LAY}; cd ../merged; echo head >a; ln a b; cat b"));
+    rig.upgrade();
+    rig.shell("(cd ../merged; head -c 100000 /dev/urandom >>a; cp b c; cmp a c); umount ../merged");
+    rig.finish();
+}
+
+#[test]
 fn a_new_overlay_goes_by_what_another_node_has_just_changed() {
     let farm = Farm::new(2);
     let said = farm.shell(

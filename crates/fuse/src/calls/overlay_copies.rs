@@ -44,6 +44,10 @@ impl Adapter {
         let counted = Counted::new(inode, READ);
         inode.note_overlays_copy(OverlaysCopy::Taken);
         let attr = self.fs.getattr_locked(inode.file.id, false).await.map_err(errno)?;
+        // A write under another name may have begun already.
+        if inode.file.any_inode(|other| other.id != inode.id && other.writers.get() > 0) {
+            inode.note_overlays_copy(OverlaysCopy::Old(attr.size));
+        }
         self.cache.raise_unless_current(&inode.file, attr.size).await;
         drop(counted);
         let attr = self.fs.getattr(inode.file.id).await.map_err(errno)?;
