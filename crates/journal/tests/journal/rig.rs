@@ -8,7 +8,7 @@ use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::Host;
 use allmend_env::{random, sleep};
 use allmend_format::{
-    BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, GroupId, NodeId, Owner, Plan, Superblock,
+    BLOCK_BYTES, Block, BlockAddr, BlockKind, Damage, Feature, GroupId, NodeId, Owner, Plan, Superblock,
 };
 use allmend_iscsi::{Disk, Options};
 use allmend_journal::{Config, Journal, Replayed, Result};
@@ -59,6 +59,10 @@ impl Rig {
         let mut superblock = Superblock::plan(DISK_BYTES, plan, random).unwrap();
         // Only the journals are formatted, so it must not claim to have a table of bad sectors.
         superblock.features = Default::default();
+        for &feature in Feature::ALL.iter().filter(|it| **it != Feature::TableCopy) {
+            superblock.features.announce(feature);
+            superblock.features.activate(feature);
+        }
         let disk = allmend_iscsi::connect(&target.url(), Options::default()).await.unwrap();
         disk.register(1).await.unwrap();
         disk.reserve().await.unwrap();
