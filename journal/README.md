@@ -152,6 +152,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [whole-runs-with-caches](checks/whole-runs-with-caches.md): what failed in each run of all tests, and why.
 - [a new user](checks/a-new-user-at-da52e03c.md): the first steps, the example, the package, old volumes and the reproducers of earlier bugs on 0.2.0, and why many links of one file became slow.
 - [The hour of faults, on `f300ff80` with one fix](checks/the-hour-after-f300ff80.md)
+- [The runs on `67a41130` and `e827503d`](checks/final-runs-e827503d.md)
 - [What the fixes since `c7713e51` cost](checks/cost-of-the-fixes.md), and [what testers found in them](checks/testers-after-c7713e51.md)
 - [Loosened tests, made strict again](checks/tests-made-strict-again.md)
 - [hostile-reading](checks/hostile-reading.md): after two clean campaigns, reading found 26 bugs; and why no campaign could.
@@ -213,6 +214,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [`torture` stopped its own clients, and blamed the file system](bugs/torture-stopped-its-own-clients.md)
 - [A confirmed write used up the report of an earlier loss](bugs/a-confirmed-write-used-up-the-report-of-a-loss.md)
 - [A bad sector in the place of the table's copy kept spares from being taken](bugs/an-unused-sector-kept-spares-from-being-taken.md)
+- [The table of bad sectors and its copies share a block](bugs/the-table-and-its-copies-share-a-block.md)
 - [A user who listened at another address stopped root's mount](bugs/a-listener-at-another-address-stopped-a-mount.md)
 - [A read from another volume into a shared mapping is lost](bugs/a-read-from-another-volume-was-lost.md)
 - [A `rename` of one hard link onto another is refused to a caller who may not remove them](bugs/a-rename-between-two-links-can-be-refused.md)

@@ -64,7 +64,8 @@ A plain `write` into the bytes that such an operation has just transferred is no
 `tests/promises` found records twice in one read, in the round of `rejoin` with seed 6012. A successor did not know how far its predecessor had answered, and began again.
 It now looks at a thread's first reads through an inherited descriptor, and ends short a queued try of which it knows nothing. The test is `a_read_that_a_takeover_interrupts_gets_its_bytes_once`.
 
-By reading, a linked read can get `EINTR` for that, among the first 128. And a successor still knows nothing of unfinished direct writes, or of transfers at the position.
+A tester (a model) showed that this mends only a read that is alone. With two in flight at the end of a growing log, an inherited try can take over a new read's progress. It is also missed as the second with `O_NONBLOCK`, and among 100.
+And linked reads, which look like a further try, get up to 128 false `EINTR`. The fix stays, since the old bug gave wrong bytes to a single reader. To end the kind, each read's progress would have to lie in the tables. A successor still knows nothing of unfinished direct writes, or of transfers at the position.
 
 ## What is left
 

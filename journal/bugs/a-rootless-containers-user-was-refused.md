@@ -13,6 +13,7 @@
 If root mounts the overlay for a container with its own user namespace, that container's root gets `EACCES` when he makes a name again that he has removed from the lower layer.
 The node holds the loan to the caller's ids, and `work` is the host's. It cannot see who has mounted an overlay, and to lend more would give every user the rights of root.
 And after a takeover, a file in an overlay that had been mapped for writing says `ESTALE` until the overlay is mounted again, since that keeps the inode which the successor has disowned.
+Another tester found that a `truncate` by the container's root keeps set-ID bits which a local file system clears. That has no test.
 
 ## Test
 

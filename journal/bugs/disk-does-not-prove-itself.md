@@ -36,3 +36,7 @@ The serial number has since given way to [the LUN's designator](two-luns-in-one-
 ## Cost
 
 If CHAP is turned off at the array, mounted nodes wait at their next login until it is on again, and say so. An older disk keeps its number, so a user who has already read it still knows it.
+
+## A false refusal
+
+A tester (a model) had a user listen by IPv6 only, on the port of a local disk that listens by IPv4. Root's `status` and `fsck` then refused the disk, since `listeners.rs` takes that listener to serve both. It is open, and has no test.

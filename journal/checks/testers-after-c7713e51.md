@@ -20,6 +20,8 @@ Each tester was a model, had Linux 6.18, and wrote none of the code. Each bug ha
 | `bc043f5e` | Overlays, containers, Ganesha and Samba | 12 | 3 |
 | Up to `c9afb105` | Overlays, links and rights | 4 | 4 |
 | Up to `c9afb105` | Mappings, LMDB and witnesses | 3 | 3 |
+| Up to `67a41130` | Commits that are read back, the table's copies, the tools | 4 | 4, one of them in part |
+| Up to `67a41130` | Rings, overlays and refusals across takeovers | 6 | 1; four more are what fixes had left |
 
 The record on `38eab440` had 613,286 calls and 9,046 shell jobs, under 420 random faults. No confirmed data was lost, no read was stale, and `fsck` was clean. Eight of its nine finds took an aimed fault.
 Of the 322 promises, 55 held, 15 held in part, 14 broke and 238 were not reached. An earlier record, of `c7713e51` itself, had 171 that held, 14 that broke and 137 that it did not reach.
@@ -67,10 +69,18 @@ These changes had no second reader then. [Most have had one since](tests-made-st
 - the counts of commits of a database and of a ring, the hidden ring, the stalled `chown`, and the waits for a user namespace;
 - the failpoint `fs.update.owner_before_decision`, which now comes before a batch or a convoy accepts its calls. A test of a killed removal had stopped the owner after that, and failed.
 
+Two testers read the older tests that changed after `bc043f5e`. They found them as strict or stricter, but for these:
+
+- The test of LMDB accepts a survivor that waits. The wait has a test of its own, in which the node dies before the commit and not after it.
+- `publishing_a_frame…` allows one more read for each commit, which is its reading back.
+- The gateway's `set_id` and `new_links` make only links that are still allowed. `its_owner_can` is expected to fail for the others, but its file is not made through NFS.
+- A step of `pause_until_fenced` is played again without a proof that the disk had hung up.
+- The journal's rig had lost all features. It now lacks only `table-copy`, which had no further reader.
+
 ## Not tried
 
-The fixes after `dff180a9`, the changed surveys, late writes with refused resets, delayed links, the RPM, and `fs.fuse.max_pages_limit`. No fix since `f300ff80` has run on real LIO or on Linux 7.3.
-Since `6c2263db`, nobody has run the 18 minutes, the whole of `tests/promises`, or `scripts/soak`.
+The fixes between `dff180a9` and `bc043f5e` had no tester who read them, and `e827503d` had only the scripts of the tester whose finds it mends. Nobody has tried the changed surveys, delayed links, the RPM, or `fs.fuse.max_pages_limit`.
+No fix since `f300ff80` has run on real LIO or on Linux 7.3. Since `6c2263db`, nobody has run the 18 minutes or `scripts/soak`.
 
 ## Owed by the fixes since `f300ff80`
 

@@ -198,3 +198,13 @@ fn a_zeroed_table_does_not_pass_for_empty_and_a_repair_asks_first_if_either_copy
         });
     }
 }
+
+#[test]
+fn one_block_does_not_hold_the_table_and_its_copy() {
+    allmend_env::known_bug("the-table-and-its-copies-share-a-block", "they share a block", || {
+        let plan = allmend_fs::Plan { slots: Some(256), journal_bytes: None };
+        let layout = allmend_format::Superblock::plan(200 << 40, plan, || 1).unwrap();
+        let blocks = [layout.remap_table_offset(), layout.remap_copy_offset()].map(|offset| offset / 4096);
+        assert_ne!(blocks[0], blocks[1], "they share a block");
+    });
+}
