@@ -34,6 +34,18 @@ Release builds of `c7713e51` and of a later commit took turns, three times each,
 | A death: the longest wait on a healthy node, ms | 825; 528; 504 | 1,090; 1,040; 1,110 |
 | The same for untouched files | 293; 176; 88 | 496; 445; 657 |
 
+| | `c7713e51` | `67a41130` |
+|---|---|---|
+| A death: the longest wait on a healthy node, ms | 509; 501; 488 | 7,890; 844; 860 |
+| The same for untouched files | 128; 130; 74 | 7,890; 262; 214 |
+
+| | `c7713e51` | `e827503d` |
+|---|---|---|
+| `farm`, operations a second | 53,870; 60,622; 60,088 | 55,866; 56,459; 55,244 |
+| `stream`, MiB/s written | 2,162; 2,050; 2,143 | 1,316; 1,272; 1,301 |
+| A death: the longest wait on a healthy node, ms | 716; 489; 554 | 5,370; 854; 1,010 |
+| The same for untouched files | 623; 162; 229 | 5,370; 287; 335 |
+
     allmend measure --rejoin --case farm -- --warm-up 3s -d 6s
     allmend measure --rejoin --nodes 8 --case stream -- --warm-up 2s -d 4s
     allmend measure --rejoin --fault kill --every 8 --down 3 -- --rate 40000 --warm-up 8s -d 8s
@@ -47,3 +59,4 @@ The cause was [the search for holders of removed files](../bugs/searches-for-hol
 
 At `0bf808b5`, the two longest waits came before the death: the cold nodes had fallen behind in the warm-up. Neither that nor the stream's cost is traced.
 `af4a1b37` also confirms every write. Its runs had no such backlog.
+**At `67a41130` and `e827503d`, the first of three runs again had waits of seconds on untouched files.** They may be that backlog, and are not traced. The other figures of `67a41130` were cut from its output by mistake.
