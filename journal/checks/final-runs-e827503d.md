@@ -2,6 +2,15 @@
 
 All ran on Linux 6.18 and 32 cores. The two commits differ only in how an overlay's copies are marked.
 
+## The hour
+
+It ran on `e827503d`, with [its command and seed](../../docs/reliability.md#results). The machine was otherwise idle, but for tests in its first half minute, and builds and tests on one core for some minutes.
+
+**It failed by two figures.** It made 20,720 calls a second of the 40,000 asked for. And 1,725 calls on files that the dead never touched took over 0.1 s, the longest 0.47 s.
+
+No other promise broke in 79,282,288 calls and 3,309 node failures. The longest recovery took 11.1 s, and the longest wait 10.4 s. The oldest unclosed write that a crash took back was 0.4 s old.
+12 syncs said `EIO` after the death of a node that had their file mapped, which is a known issue.
+
 ## The promises
 
 [`check.py`](../../tests/promises) played [the 69 rounds of the last check](promise-check-da52e03c.md) on `67a41130`, with their arguments and seeds. It made 4,680,370 calls beside 1,438 faults.
@@ -40,3 +49,7 @@ All 250 ran on `67a41130`, beside other work. Controls were not run.
 | 2 | No verdict, since the trigger is gone: a link in an overlay says `EXDEV`, and a busy job loses no write. |
 | 1 | No verdict: `rm_frees_spared_files` with default journals found the machine too busy. |
 | 2 | No verdict, and not traced: `killed_job_hangs`, and `stale_when_unplugged`, which ran out of time. |
+
+## Not run
+
+The 18 minutes, `scripts/soak`, LIO, and 200,000 new seeds. The ten minutes of takeovers last ran on `af4a1b37`.
