@@ -13,7 +13,7 @@
 //! | `Volume` | `volume` | verified reads, questions to other nodes, turns for background work |
 //! | `Allocator` | `space` | free space and orphans, and the allowances of `quota` |
 //! | `InodeCache` | `inode` | locked inodes, their trees, and transactions |
-//! | [`Fs`] | `data`, `names`, `advisory`, `trash`, `admin` | the calls |
+//! | [`Fs`] | `blocks`, `data`, `names`, `advisory`, `trash`, `admin` | the calls |
 //!
 //! A call whose name ends in `_for` checks the rights of its [`Caller`]. The others act as root.
 //!
@@ -25,6 +25,7 @@ mod acl;
 mod admin;
 mod advisory;
 mod attr;
+mod blocks;
 mod chown_notice;
 mod data;
 mod deed;
@@ -119,7 +120,7 @@ pub struct Fs {
     trash: trash::Trash,
     new_users: new_users::NewUsers,
     arrivals: data::Arrivals,
-    gathered: data::Gathered,
+    gathered: blocks::Gathered,
     unregistered: data::Unregistered,
     pageless: silent::Pageless,
 }

@@ -10,9 +10,9 @@ use allmend_env::{self as env, reached};
 use allmend_format::inode::{FileKind, Flag};
 use bytes::Bytes;
 
-use super::blocks::Reason;
 use super::read_ahead::{RUN_BYTES_MAX, Sizes, Stream};
 use super::{BLOCK, blocks_of};
+use crate::blocks::Reason;
 use crate::inode::tree::Tree;
 use crate::inode::{Contents, Inode, Shared};
 use crate::{Fs, Handle, Result};

@@ -4,10 +4,8 @@
 //! full. *Write-back* chooses the blocks, makes the data durable and only then commits the mappings
 //! and the size. Reads go through a cache, which holds what is on the disk and never what is buffered.
 
-mod blocks;
 mod buffer;
 mod cache;
-mod gather;
 mod handle;
 mod holes_for_mappings;
 mod inline;
@@ -33,11 +31,8 @@ mod write_behind;
 
 use std::ops::Range;
 
-use allmend_format::BLOCK_BYTES;
-
 pub(crate) use buffer::Buffered;
 pub use cache::CachedReader;
-pub(crate) use gather::Gathered;
 pub use handle::Handle;
 pub(crate) use handle::{AdvisoryLocks, OpenFile};
 pub(crate) use mapper::Read;
@@ -48,9 +43,8 @@ pub use read::joined;
 pub use size_notice::Growth;
 pub use sums::Filled;
 
+use crate::blocks::BLOCK;
 use crate::inode::{Buffer, overlay};
-
-const BLOCK: u64 = BLOCK_BYTES as u64;
 
 /// The numbers of the blocks that hold any of `bytes`.
 fn blocks_of(bytes: Range<u64>) -> Range<u64> {

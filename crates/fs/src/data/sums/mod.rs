@@ -11,13 +11,11 @@
 //!
 //! Every node keeps these rules for the sums that it finds. It makes new ones only once the feature is active.
 
-mod compute;
 mod fill;
 mod items;
 mod mixes;
 mod overwrite;
 
-pub(super) use compute::first_mismatch;
 pub use fill::Filled;
 pub(super) use items::MAPPINGS_ROOM_BYTES;
 pub(super) use overwrite::overwritten;

@@ -1,16 +1,14 @@
-//! The one place where the blocks of files arrive from the disk, and the one where they leave for it.
+//! Where the blocks of files arrive from the disk.
 
 use allmend_env::failpoint;
 use allmend_format::item::Mapping;
-use allmend_format::sums::{Sum, Sums, has_self_summed_block};
+use allmend_format::sums::{Sum, Sums};
 use allmend_format::{Extent, Feature};
-use allmend_journal::Promise;
 use bytes::Bytes;
-use futures::future::join_all;
 
 use super::BLOCK;
 use super::sums::first_mismatch;
-use crate::inode::{Exclusive, Shared};
+use crate::inode::Shared;
 use crate::{Error, Fs, Lock, Result};
 
 /// A block that fails its checksum is read until it reads the same twice, in case the fault was on the way.
@@ -18,7 +16,7 @@ const READS_MAX: u32 = 16;
 
 /// Why blocks are read.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Reason {
+pub(crate) enum Reason {
     /// For a call, or ahead of a stream.
     Wanted,
     /// For a call, together with some around them.
@@ -47,7 +45,7 @@ impl Fs {
     /// What the disk has for a written `mapping`. That is the file's if its lock has stayed and is not void.
     ///
     /// If it is not what the `sums` of a file of `size` bytes say, this gives the first block that differs, and its sum.
-    pub(super) async fn read_blocks(
+    pub(crate) async fn read_blocks(
         &self,
         mapping: Mapping,
         sums: Sums,
@@ -75,7 +73,7 @@ impl Fs {
     }
 
     /// The same for a caller that has the lock, and is told of damage.
-    pub(super) async fn read_sound_blocks(
+    pub(crate) async fn read_sound_blocks(
         &self,
         locked: &Shared,
         mapping: Mapping,
@@ -105,53 +103,5 @@ impl Fs {
             self.describe_lock(Lock::File(locked.id))
         );
         Err(Error::BadSum { offset })
-    }
-
-    /// Writes file data to the disk, durably. With a `promise`, it does so even if a thin disk is full.
-    pub(super) async fn write_data(
-        &self,
-        locked: &Exclusive,
-        writes: &[(u64, Bytes)],
-        promise: Option<Promise>,
-    ) -> Result<()> {
-        // A truncation must be durable before anything is written past the new size. If a crash undid it,
-        // the new bytes would appear in the middle of the old file. The same goes for a hole (see `punch`).
-        if let Some(lsn) = locked.shortened.take() {
-            self.journal.durable(lsn).await?;
-        }
-        failpoint("fs.write_back.before_data").await;
-        self.write_blocks(writes, promise.as_ref()).await
-    }
-
-    /// Whether no sum would show that the disk has lost the write of `data`.
-    fn must_read_back(&self, data: &[u8]) -> bool {
-        !self.cluster.has_feature(Feature::Checksums)
-            || !self.cluster.has_feature(Feature::StrongSums) && has_self_summed_block(data)
-    }
-
-    /// Like [`Fs::write_data`], for a caller that has waited for the file's truncation.
-    pub(super) async fn write_blocks(
-        &self,
-        writes: &[(u64, Bytes)],
-        promise: Option<&Promise>,
-    ) -> Result<()> {
-        // Every write must have ended before the failure of one lets their blocks go back to the pool.
-        let write = async |(offset, data): &(u64, Bytes)| {
-            let send = || async {
-                match self.must_read_back(data) {
-                    true => Box::pin(self.disk.write_and_verify(*offset, data.clone())).await,
-                    false => self.disk.write(*offset, data.clone()).await,
-                }
-            };
-            match promise {
-                Some(promise) => promise.keep(data.len(), send).await,
-                None => send().await,
-            }
-        };
-        let outcomes = join_all(writes.iter().map(write)).await;
-        if outcomes.contains(&Err(allmend_device::Error::NoSpace)) {
-            self.journal.note_disk_full();
-        }
-        Ok(outcomes.into_iter().collect::<Result<(), _>>()?)
     }
 }

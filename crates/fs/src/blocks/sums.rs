@@ -8,8 +8,8 @@ use futures::FutureExt;
 use futures::future::{Either, LocalBoxFuture, ready};
 use tokio::sync::oneshot;
 
+use super::BLOCK;
 use crate::Fs;
-use crate::data::BLOCK;
 
 /// Fewer bytes take less time to sum than to hand over.
 const HANDED_BYTES_MIN: usize = 512 << 10;
@@ -31,7 +31,7 @@ fn start<T: Send + 'static>(
 
 impl Fs {
     /// Begins to sum `data`, which is whole blocks from `index` on, with zeros past the file's size.
-    pub(in crate::data) fn start_summing(&self, index: u64, data: &Bytes) -> LocalBoxFuture<'static, Sums> {
+    pub(crate) fn start_summing(&self, index: u64, data: &Bytes) -> LocalBoxFuture<'static, Sums> {
         if !self.cluster.has_feature(Feature::Checksums) {
             return ready(Sums::unknown(index..index + data.len() as u64 / BLOCK)).boxed_local();
         }
@@ -40,13 +40,13 @@ impl Fs {
     }
 
     /// What makes the kind of sums that every member can read.
-    pub(super) fn summer(&self) -> fn(u64, &[u8], u64) -> Sums {
+    pub(crate) fn summer(&self) -> fn(u64, &[u8], u64) -> Sums {
         if self.cluster.has_feature(Feature::StrongSums) { Sums::of } else { Sums::crcs_of }
     }
 }
 
 /// The first of [`Sums::mismatches`].
-pub(in crate::data) async fn first_mismatch(expected: Sums, data: Bytes, size: u64) -> Option<(u64, Sum)> {
+pub(super) async fn first_mismatch(expected: Sums, data: Bytes, size: u64) -> Option<(u64, Sum)> {
     if !expected.blocks().any(|block| expected.covers(block)) {
         return None;
     }
