@@ -53,9 +53,9 @@ pub struct Features {
     pub drops_after_write_back: bool,
     /// Whether the reply to a copy raises the size as that to a write does. It does from Linux 5.16.
     pub copies_raise_size: bool,
-    /// Whether `io_uring` may continue a short read at the offset where that began. See `calls/rereads.rs`.
+    /// Whether `io_uring` may continue a short read at the offset where that began. See `calls/compat/io_uring/rereads.rs`.
     pub rereads_from_start: bool,
-    /// Whether a ring's operation at offset -1 may leave the position where it was. See `calls/positions.rs`.
+    /// Whether a ring's operation at offset -1 may leave the position where it was. See `calls/compat/io_uring/positions.rs`.
     pub keeps_position: bool,
     /// Whether it tells of `sync` and `syncfs`. See `calls/confirming.rs`.
     pub tells_of_syncs: bool,

@@ -74,7 +74,7 @@ pub struct Attributes {
     granted_to: Cell<u32>,
     /// The inode was made from attributes that were made up, so it never gets a timeout.
     pub is_placeholder: bool,
-    /// Until then the node must hear of every check of permissions (`calls::gaps`).
+    /// Until then the node must hear of every check of permissions (`calls::dentries::gaps`).
     pub no_timeout_until: Cell<Instant>,
     /// Whether the kernel is about to take one off the count of links, and so must store one more than is true.
     pub is_losing_link: Cell<bool>,

@@ -6,7 +6,7 @@
 //! 1. **A name is trusted for as long as its file's lock stays here.** Nobody can take the name away without that lock, nor
 //!    change the owner, by which the kernel judges some calls without asking. Only the gate has a lease.
 //! 2. **When that lock goes, the name is in doubt, and its gate is closed.** That cannot block.
-//! 3. **Nobody passes a gate until the names that were in doubt when he came have expired** (`calls/trusted.rs`).
+//! 3. **Nobody passes a gate until the names that were in doubt when he came have expired** (`calls/dentries/trusted.rs`).
 //! 4. **The node expires a name by opening its inode's file handle** (`fuse_get_dentry`). That takes none of the kernel's
 //!    locks. A notification would wait for the directory's, which the caller at the gate may hold.
 //! 5. **A dentry takes its timeout along when it moves,** so its name is expired first.

@@ -1,7 +1,7 @@
 //! Threads that may have pinned a mapped file's pages, and have yet to store to them.
 //!
 //! A drop ignores pins, and what is then stored belongs to no file. No request says that a page is pinned. But if a ring
-//! keeps making a read again, because its buffer keeps losing pages (`calls/pinned.rs`), a recall waits for the next try.
+//! keeps making a read again, because its buffer keeps losing pages (`calls/mmap/pinned.rs`), a recall waits for the next try.
 //! So does a write-back for another node's reader: it drops nothing, but it looks the same, and would spoil every try.
 
 use std::cell::RefCell;

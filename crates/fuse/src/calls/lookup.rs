@@ -1,6 +1,6 @@
 //! Looking a name up, and choosing the inode that the kernel gets for it.
 //!
-//! **Only a [`trusted`](super::trusted) name gets a timeout.** Any other is looked up at each use.
+//! **Only a [`trusted`](super::dentries::trusted) name gets a timeout.** Any other is looked up at each use.
 //!
 //! **A name keeps its inode for as long as it keeps its file,** since watches and futexes belong to the inode. That
 //! holds for a *placeholder* too: an inode with made-up attributes, for a file whose lock is slow to come. It has its first
@@ -16,11 +16,11 @@ use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Error, Handle, Place};
 use rustix::io::Errno;
 
-use super::caller::Sender;
+use super::compat::overlayfs::overlays::InHand;
+use super::dentries::sightings::Sighting;
+use super::dentries::vacancies::Outcome;
+use super::dispatch::caller::Sender;
 use super::names::in_directory;
-use super::overlays::InHand;
-use super::sightings::Sighting;
-use super::vacancies::Outcome;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{Inode, Name};
 use crate::cache::{Attributes, count, placeholder, to_wire};
@@ -68,7 +68,7 @@ struct Choice {
 #[allow(clippy::large_enum_variant, reason = "nearly all are large, and none is stored")]
 enum Finding {
     Present(Found, Choice),
-    /// See [`super::overlays`].
+    /// See [`super::compat::overlayfs::overlays`].
     Former(Rc<Inode>),
 }
 

@@ -8,9 +8,9 @@ use allmend_env::{Bug, failpoint, now, planted, reached, sleep};
 use allmend_fs::{Allocate, Error, Seek, WriteAt, joined};
 use rustix::io::Errno;
 
+use super::compat::io_uring::positions::By;
+use super::dispatch::leaving::Stage;
 use super::handles::OpenFile;
-use super::leaving::Stage;
-use super::positions::By;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;

@@ -1,4 +1,4 @@
-//! Calls that the node makes on its own mount, from a [pool](crate::threads) of threads. `calls/own.rs` answers them.
+//! Calls that the node makes on its own mount, from a [pool](crate::threads) of threads. `calls/dispatch/own.rs` answers them.
 //!
 //! Root reaches an inode by a file handle, which takes none of the kernel's locks. Anybody else looks for it among the
 //! descriptors of the callers that are waiting. Failing that he looks it up in the root directory, under a name that is too

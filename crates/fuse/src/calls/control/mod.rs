@@ -1,0 +1,5 @@
+//! The extended attributes through which the commands reach the node.
+
+pub mod quotas;
+pub mod scrub;
+pub mod trash;

@@ -1,0 +1,143 @@
+//! The sender of a request, for the file system to check once it has the file locked.
+//!
+//! A request names only a user and one group. Further groups and capabilities are looked up when they decide
+//! something, once for each request. They are never remembered, since a thread may change them at any time.
+//!
+//! A thread outside our PID namespace cannot be looked up, so it is served only if it is of the node's own user.
+
+use std::cell::OnceCell;
+
+use allmend_fs::{ANY_GROUP, Caller, Capability, FileId};
+use rustix::io::Errno;
+
+use crate::calls::Adapter;
+use crate::kernel::{Credentials, Kernel};
+use crate::protocol::abi::{InHeader, Opcode};
+use crate::protocol::request::Request;
+
+pub struct Sender<'a> {
+    kernel: &'a dyn Kernel,
+    header: InHeader,
+    credentials: OnceCell<Option<Credentials>>,
+    /// Whether it has `CAP_FSETID`, if the request says so.
+    pub keeps_set_id: Option<bool>,
+    /// The directories of which the kernel may mark one dead if the call succeeds.
+    pub doomed: Vec<FileId>,
+    /// Whether an overlay has lent it its mounter's capabilities, which `/proc` does not show.
+    has_loan: bool,
+}
+
+impl Sender<'_> {
+    /// The user and the group that the request names.
+    pub fn ids(&self) -> (u32, u32) {
+        (self.header.uid, self.header.gid)
+    }
+
+    pub fn thread(&self) -> u32 {
+        self.header.thread
+    }
+
+    /// Whether the request names root, and does not come from another user namespace.
+    pub fn is_root(&self) -> bool {
+        self.header.uid == 0 && self.is_in_our_user_namespace()
+    }
+
+    /// Whether it may be calling for an overlay, with capabilities that it is not seen to have.
+    pub fn may_have_loan(&self) -> bool {
+        use Capability::*;
+        let InHeader { uid, thread, .. } = self.header;
+        let Some(known) = self.credentials() else { return uid != 0 };
+        [Chown, DacOverride, DacReadSearch, Fowner, Fsetid]
+            .into_iter()
+            .any(|it| known.capabilities >> it as u32 & 1 == 0)
+            && (uid == 0 || !self.kernel.is_in_first_user_namespace(thread))
+    }
+
+    fn is_in_our_user_namespace(&self) -> bool {
+        self.credentials().is_none_or(|known| known.mapped_ids.is_none())
+    }
+
+    fn credentials(&self) -> Option<&Credentials> {
+        let InHeader { thread, uid, gid, .. } = self.header;
+        self.credentials.get_or_init(|| self.kernel.credentials(thread, uid, gid)).as_ref()
+    }
+}
+
+impl Caller for Sender<'_> {
+    fn uid(&self) -> u32 {
+        self.header.uid
+    }
+
+    fn is_in_group(&self, gid: u32) -> Option<bool> {
+        if gid == self.header.gid {
+            return Some(true);
+        }
+        self.credentials().map(|known| known.groups.contains(&gid))
+    }
+
+    fn may_remove(&self, victim: Option<FileId>) -> bool {
+        self.doomed.iter().all(|doomed| Some(*doomed) == victim)
+    }
+
+    fn is_capable(&self, capability: Capability, uid: u32, gid: u32) -> bool {
+        // The request speaks only of the first user namespace (`capable` in `fuse_direct_io`). Root of another may still
+        // have the capability over this file (`in_group_or_capable`).
+        if let (Capability::Fsetid, Some(is_capable)) = (capability, self.keeps_set_id)
+            && (is_capable || self.is_in_our_user_namespace())
+        {
+            return is_capable;
+        }
+        // The kernel has checked those already.
+        use Capability::{Chown, DacOverride, DacReadSearch, Fowner, Fsetid};
+        let is_lent =
+            self.has_loan && matches!(capability, DacOverride | DacReadSearch | Fowner | Chown | Fsetid);
+        // Where nothing more can be learned, only root is taken to be privileged.
+        let Some(credentials) = self.credentials() else { return is_lent || self.header.uid == 0 };
+        let is_mapped = |ranges: &[std::ops::Range<u64>], id: u32| {
+            capability != Capability::SysAdmin && ranges.iter().any(|range| range.contains(&id.into()))
+        };
+        (is_lent || credentials.capabilities >> capability as u32 & 1 != 0)
+            && credentials.mapped_ids.as_ref().is_none_or(|[users, groups]| {
+                is_mapped(users, uid) && (gid == ANY_GROUP || is_mapped(groups, gid))
+            })
+    }
+}
+
+impl Adapter {
+    pub(in crate::calls) fn sender(&self, request: &Request) -> Sender<'_> {
+        Sender {
+            kernel: &*self.cache.kernel,
+            header: request.header,
+            credentials: OnceCell::new(),
+            has_loan: self.overlays.has_lent_to(request.header.thread),
+            keeps_set_id: None,
+            doomed: Vec::new(),
+        }
+    }
+
+    /// The thread that has sent `request`, with nothing of what an overlay has lent it.
+    pub(in crate::calls) fn sender_itself(&self, request: &Request) -> Option<Sender<'_>> {
+        let (uid, gid) = self.cache.kernel.own_ids(request.header.thread)?;
+        Some(Sender {
+            header: InHeader { uid, gid, ..request.header },
+            has_loan: false,
+            ..self.sender(request)
+        })
+    }
+
+    /// Fails unless the sender could read the disk itself: the administrator, or an ordinary user whose node this is.
+    pub(in crate::calls) fn expect_administrator(&self, request: &Request) -> Result<(), Errno> {
+        let (sender, own) = (self.sender(request), rustix::process::geteuid());
+        let runs_the_node = !own.is_root() && sender.uid() == own.as_raw();
+        if runs_the_node || sender.is_capable(Capability::SysAdmin, 0, 0) { Ok(()) } else { Err(Errno::PERM) }
+    }
+
+    /// Whether `request` is refused because the node does not serve its sender. As on a mount without `allow_other`, such
+    /// a caller may still use a descriptor that it was handed. Those requests are also the ones that may name no sender.
+    pub(in crate::calls) fn shuts_out(&self, opcode: Opcode, request: &Request) -> bool {
+        use Opcode::*;
+        !self.cache.kernel.serves(request.header.thread, request.header.uid)
+            && !matches!(opcode, Read | Write | Copy | Readdir | Lseek | Fallocate | Getlk | Setlk | Setlkw)
+            && !matches!(opcode, Flush | Fsync | Fsyncdir | Syncfs | Release | Releasedir | Statfs)
+    }
+}

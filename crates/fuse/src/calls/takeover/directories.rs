@@ -1,0 +1,123 @@
+//! Making up for the moves of directories that nobody heard of while the mount had no node.
+//!
+//! The kernel may have very many directories, and each costs two locks and a read of the disk. So those in which programs work
+//! come before any call, any other comes when a call names it, and the rest follow at a pace that leaves the node to its jobs.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use allmend_env::{sleep, spawn};
+use futures::future::join_all;
+use rustc_hash::FxHashSet;
+use zerocopy::IntoBytes;
+
+use super::{RESENT, Succession};
+use crate::cache::inodes::Inode;
+use crate::calls::Adapter;
+use crate::calls::dentries::following::Cause;
+use crate::calls::dentries::moves::can_move;
+use crate::calls::names::take_rename;
+use crate::protocol::abi::NodeId;
+use crate::protocol::request::Request;
+use crate::tables::{Note, Tables};
+
+/// So many directories are caught up on in each step, which makes 400 a second.
+const IN_A_STEP: usize = 8;
+const STEP: Duration = Duration::from_millis(20);
+
+impl Adapter {
+    /// Brings the directories that `getcwd` shows to where they are now, since that asks nobody.
+    pub(super) async fn follow_working_directories(&self, succession: &Succession) {
+        let numbers = FxHashSet::from_iter(succession.jobs.working_directories().await.into_iter().flatten());
+        let mut shown = BTreeMap::new();
+        let all = self.cache.inodes.borrow().all();
+        for inode in all.into_iter().filter(|inode| numbers.contains(&inode.file.id.block().0)) {
+            let mut next = Some(inode);
+            while let Some(inode) = next.filter(|it| can_move(it) && !shown.contains_key(&it.id.0))
+                && let Some((parent, _)) = inode.name()
+            {
+                next = self.inode(parent).ok();
+                self.be_present_in(&inode);
+                shown.insert(inode.id.0, self.follow(&inode, Cause::Moved(None)));
+            }
+        }
+        join_all(shown.into_values()).await;
+    }
+
+    /// Catches up on `inode` if it is a directory, and hears of its moves from now on.
+    pub(super) fn be_present_in(&self, inode: &Inode) {
+        if is_unheeded(inode) {
+            inode.file.presence.get_or_init(|| self.fs.be_present_in(inode.file.id));
+        }
+    }
+
+    /// Does that for every directory, the open ones at once.
+    pub(super) async fn catch_up_on_all(self: Rc<Self>) {
+        let mut directories = self.cache.inodes.borrow().all();
+        directories.retain(|inode| can_move(inode));
+        directories.iter().filter(|it| it.opens.get() > 0).for_each(|open| self.be_present_in(open));
+        for (count, inode) in directories.into_iter().filter(|inode| is_unheeded(inode)).enumerate() {
+            if count % IN_A_STEP == IN_A_STEP - 1 {
+                sleep(STEP).await;
+            }
+            self.be_present_in(&inode);
+        }
+    }
+
+    /// Must come before `rename` gives `inode` its new name. If its caller is killed, no successor may get to see the request.
+    pub(in crate::calls) fn note_renaming(&self, inode: &Inode, rename: &Request) {
+        let Some(succession) = self.succession.get().filter(|_| can_move(inode)) else { return };
+        let mut renamed = unanswered_renames(&succession.tables);
+        renamed.push([rename.header.unique & !RESENT, inode.id.0]);
+        succession.tables.write_note(Note::Renamed, renamed.as_bytes());
+    }
+
+    /// For a `rename` that an earlier process had begun. It may have reached the tables, and has not reached the kernel.
+    pub(super) fn follow_half_made(&self, rename: &Request) {
+        let Ok((names, _)) = take_rename(&mut rename.clone()) else { return };
+        let moved = names.map(|name| self.cache.inodes.borrow().called(&name).cloned());
+        add_strays(&self.succession().tables, moved.iter().flatten().map(|inode| inode.id.0));
+        self.follow_noted_strays();
+    }
+
+    /// Starts to follow those directories. The note stays until that is done, since this process may end first.
+    pub(super) fn follow_noted_strays(&self) {
+        let tables = self.succession().tables.clone();
+        let noted = tables.note(Note::Strays);
+        let inodes =
+            noted.as_chunks().0.iter().filter_map(|id| self.inode(NodeId(u64::from_ne_bytes(*id))).ok());
+        let following =
+            join_all(inodes.filter(|it| can_move(it)).map(|it| self.follow(&it, Cause::HalfRenamed)));
+        spawn(async move {
+            following.await;
+            if tables.note(Note::Strays) == noted {
+                tables.write_note(Note::Strays, &[]);
+            }
+        });
+    }
+}
+
+impl Succession {
+    /// Takes the directories of the last node's unanswered renames for strays. Their marks must still be there.
+    pub(super) fn inherit_renames(&self) {
+        add_strays(&self.tables, unanswered_renames(&self.tables).into_iter().map(|[_, inode]| inode));
+    }
+}
+
+/// The part of [`Note::Renamed`] whose requests still have their marks.
+fn unanswered_renames(tables: &Tables) -> Vec<[u64; 2]> {
+    let noted = tables.note(Note::Renamed);
+    let pairs = noted.as_chunks::<16>().0.iter().map(|pair| -> [u64; 2] { zerocopy::transmute!(*pair) });
+    pairs.filter(|[unique, _]| tables.begun.records().any(|mark| mark.get(0) == *unique)).collect()
+}
+
+fn add_strays(tables: &Tables, inodes: impl Iterator<Item = u64>) {
+    let mut strays = tables.note(Note::Strays);
+    strays.extend(inodes.flat_map(u64::to_ne_bytes));
+    tables.write_note(Note::Strays, &strays);
+}
+
+fn is_unheeded(inode: &Inode) -> bool {
+    can_move(inode) && inode.file.presence.get().is_none()
+}
