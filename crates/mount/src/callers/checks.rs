@@ -54,24 +54,24 @@ impl Glances {
     }
 }
 
-/// See [`Kernel::check_by`](allmend_fuse::Kernel::check_by).
+/// See [`Callers::check_by`](allmend_fuse::Callers::check_by).
 pub fn check(thread: u32, uid: u32) -> Option<Check> {
     // This waits until it sleeps, and so has a stack that stands still.
     check_in(thread, uid, bare_registers(thread)?)
 }
 
-/// See [`Kernel::is_about_to_create`](allmend_fuse::Kernel::is_about_to_create).
+/// See [`Callers::is_about_to_create`](allmend_fuse::Callers::is_about_to_create).
 pub fn is_about_to_create(thread: u32) -> bool {
     bare_registers(thread).flatten().is_some_and(|call| is_creating_in(thread, call))
 }
 
-/// See [`Kernel::is_revalidating_overlay`](allmend_fuse::Kernel::is_revalidating_overlay). Either function may be inlined.
+/// See [`Callers::is_revalidating_overlay`](allmend_fuse::Callers::is_revalidating_overlay). Either function may be inlined.
 pub fn is_revalidating_overlay(thread: u32) -> bool {
     bare_registers(thread).is_some()
         && (sleeps_in(thread, b"ovl_revalidate_real") || sleeps_in(thread, b"ovl_dentry_revalidate_common"))
 }
 
-/// See [`Kernel::is_within`](allmend_fuse::Kernel::is_within).
+/// See [`Callers::is_within`](allmend_fuse::Callers::is_within).
 pub fn is_within(thread: u32, start: &str) -> bool {
     bare_registers(thread).is_some()
         && sleeps_in_any(thread, |function| function.starts_with(start.as_bytes()))

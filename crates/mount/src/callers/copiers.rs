@@ -17,7 +17,7 @@ use crate::mountpoint::Connection;
 /// How often the machine's pins are counted, in search of a moment without any.
 const COUNTS_MAX: usize = 10;
 
-/// See [`Kernel::copies_under_way`](allmend_fuse::Kernel::copies_under_way).
+/// See [`Callers::copies_under_way`](allmend_fuse::Callers::copies_under_way).
 pub fn copies_under_way(connection: Connection, mappers: &[u32], which: Copies) -> Vec<FileBytes> {
     let threads = numbers_in("/proc").flat_map(|process| numbers_in(&format!("/proc/{process}/task")));
     let unseen = mappers.iter().flat_map(|thread| pinned_unseen(*thread, connection, which));

@@ -9,7 +9,7 @@ use crate::mountpoint::Connection;
 /// To look at more descriptors would take longer than to read the machine's list of locks, which can wait for milliseconds.
 const SEARCHED_MAX: usize = 64;
 
-/// See [`Kernel::kept_open`](allmend_fuse::Kernel::kept_open). To list descriptors takes less than to see the call.
+/// See [`Callers::kept_open`](allmend_fuse::Callers::kept_open). To list descriptors takes less than to see the call.
 pub fn kept_open(thread: u32, among: &BTreeSet<u64>) -> BTreeSet<u64> {
     let sought = |fd: &str| file_of(thread, fd).filter(|ino| among.contains(ino));
     if let Some((libc::SYS_fcntl, [fd, ..])) = registers(thread) {
@@ -25,7 +25,7 @@ pub fn kept_open(thread: u32, among: &BTreeSet<u64>) -> BTreeSet<u64> {
     found
 }
 
-/// See [`Kernel::has_as_output`](allmend_fuse::Kernel::has_as_output).
+/// See [`Callers::has_as_output`](allmend_fuse::Callers::has_as_output).
 pub fn has_as_output(thread: u32, ino: u64) -> bool {
     ["1", "2"].iter().any(|fd| is_open_on(thread, fd, ino))
 }

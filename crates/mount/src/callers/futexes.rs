@@ -17,7 +17,7 @@ const SYS_FUTEX_WAIT: libc::c_long = 455;
 const VECTOR_MAX: u64 = 128;
 const ENTRY_BYTES: usize = 24;
 
-/// See [`Kernel::futex_waits`](allmend_fuse::Kernel::futex_waits).
+/// See [`Callers::futex_waits`](allmend_fuse::Callers::futex_waits).
 pub fn waits(connection: Connection) -> BTreeSet<(u64, u64)> {
     let mut waits = BTreeSet::new();
     for process in numbers_in("/proc") {

@@ -7,7 +7,7 @@ use rustix::fs::{AtFlags, CWD, StatxFlags, statx};
 use super::procfs::numbers_in;
 use crate::mountpoint::Connection;
 
-/// See [`Kernel::held_files`](allmend_fuse::Kernel::held_files).
+/// See [`Callers::held_files`](allmend_fuse::Callers::held_files).
 pub fn files(connection: Connection) -> BTreeSet<u64> {
     let links_of = |process| {
         // Each thread can have a working directory of its own.

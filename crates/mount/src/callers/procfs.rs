@@ -59,12 +59,12 @@ impl Procfs {
         Self { own_uid: geteuid().as_raw(), own_uid_map: read("self", "uid_map").unwrap_or_default() }
     }
 
-    /// See [`Kernel::serves`](allmend_fuse::Kernel::serves).
+    /// See [`Callers::serves`](allmend_fuse::Callers::serves).
     pub fn serves(&self, thread: u32, uid: u32) -> bool {
         thread != 0 || uid == self.own_uid
     }
 
-    /// See [`Kernel::credentials`](allmend_fuse::Kernel::credentials).
+    /// See [`Callers::credentials`](allmend_fuse::Callers::credentials).
     pub fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
         let mut credentials = parse_status(&read(thread, "status")?, uid, gid)?;
         if credentials.capabilities != 0 {
@@ -102,7 +102,7 @@ pub fn ids_in(status: &[u8]) -> Option<(u32, u32)> {
     Some((*numbers(status, "Uid:")?.last()?, *numbers(status, "Gid:")?.last()?))
 }
 
-/// See [`Kernel::keeps_set_id`](allmend_fuse::Kernel::keeps_set_id).
+/// See [`Callers::keeps_set_id`](allmend_fuse::Callers::keeps_set_id).
 pub fn keeps_set_id(thread: u32, group: Option<u32>) -> Option<bool> {
     let status = read(thread, "status")?;
     let (uid, gid) = ids_in(&status)?;
@@ -136,7 +136,7 @@ pub(crate) fn process_of(thread: u32) -> Option<u32> {
     numbers(&read(thread, "status")?, "Tgid:")?.first().copied()
 }
 
-/// See [`Kernel::is_ring_worker`](allmend_fuse::Kernel::is_ring_worker). Its name is read, since `stat` can wait for an `execve`.
+/// See [`Callers::is_ring_worker`](allmend_fuse::Callers::is_ring_worker). Its name is read, since `stat` can wait for an `execve`.
 pub fn is_ring_worker(thread: u32) -> bool {
     static NAMES: Kept = Kept::new("comm");
     NAMES.read(thread, &mut [0; 8]) == Some(b"iou-wrk-")
@@ -171,7 +171,7 @@ pub(crate) fn numbers_in(dir: &str) -> impl Iterator<Item = u32> + use<> {
     std::fs::read_dir(dir).into_iter().flatten().filter_map(|it| it.ok()?.file_name().to_str()?.parse().ok())
 }
 
-/// See [`Kernel::has_run`](allmend_fuse::Kernel::has_run). A reply makes its thread runnable before our write returns. So
+/// See [`Callers::has_run`](allmend_fuse::Callers::has_run). A reply makes its thread runnable before our write returns. So
 /// it has run once it sleeps again, or is gone, or has had a whole tick on a processor.
 ///
 /// An uninterruptible sleep counts only once it has lasted. It may be a wait for a page's lock, in the middle of
@@ -215,7 +215,7 @@ fn may_have_yet_to_run(state: Option<(u8, [u64; 2])>, began: Instant, first_tick
     }
 }
 
-/// See [`Kernel::look_at`](allmend_fuse::Kernel::look_at).
+/// See [`Callers::look_at`](allmend_fuse::Callers::look_at).
 pub async fn look_at(thread: u32) -> Sight {
     match state(thread).await {
         _ if thread == 0 => Sight::Hidden,
@@ -268,7 +268,7 @@ fn read_state(thread: u32) -> Option<(u8, [u64; 2])> {
     Some((letter, [fields.nth(10)?.parse().ok()?, fields.next()?.parse().ok()?]))
 }
 
-/// See [`Kernel::killed`](allmend_fuse::Kernel::killed).
+/// See [`Callers::killed`](allmend_fuse::Callers::killed).
 pub async fn killed(thread: u32, may_be_gone: bool) {
     if thread == 0 {
         return std::future::pending().await;

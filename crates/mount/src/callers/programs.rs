@@ -6,7 +6,7 @@ use super::procfs::{field, numbers, read};
 
 const COMMAND_BYTES_MAX: usize = 1024;
 
-/// See [`Kernel::program_of`](allmend_fuse::Kernel::program_of).
+/// See [`Callers::program_of`](allmend_fuse::Callers::program_of).
 pub fn program_of(thread: u32) -> Option<Program> {
     let status = read(thread, "status")?;
     let first = |name| numbers(&status, name)?.first().copied();

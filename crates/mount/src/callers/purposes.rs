@@ -17,7 +17,7 @@ const ADDRESS_MIN: u64 = 4096;
 /// From Linux 6.6.
 const SYS_FCHMODAT2: libc::c_long = 452;
 
-/// See [`Kernel::purpose`](allmend_fuse::Kernel::purpose).
+/// See [`Callers::purpose`](allmend_fuse::Callers::purpose).
 pub fn purpose(thread: u32) -> Purpose {
     let Some((number, arguments)) = registers(thread) else { return Purpose::Unknown };
     let climbs = |paths: &[usize]| paths.iter().any(|index| may_climb(thread, arguments[*index]));
@@ -74,7 +74,7 @@ fn rename([from, to]: [Option<Vec<u8>>; 2], flags: u32) -> Purpose {
     }
 }
 
-/// See [`Kernel::is_changing_owner`](allmend_fuse::Kernel::is_changing_owner).
+/// See [`Callers::is_changing_owner`](allmend_fuse::Callers::is_changing_owner).
 pub fn is_changing_owner(thread: u32) -> bool {
     match registers(thread) {
         Some((libc::SYS_fchown | libc::SYS_fchownat, _)) => true,
@@ -84,17 +84,17 @@ pub fn is_changing_owner(thread: u32) -> bool {
     }
 }
 
-/// See [`Kernel::is_opening_handle`](allmend_fuse::Kernel::is_opening_handle).
+/// See [`Callers::is_opening_handle`](allmend_fuse::Callers::is_opening_handle).
 pub fn is_opening_handle(thread: u32) -> bool {
     matches!(registers(thread), Some((libc::SYS_open_by_handle_at, _)))
 }
 
-/// See [`Kernel::is_examining_link`](allmend_fuse::Kernel::is_examining_link).
+/// See [`Callers::is_examining_link`](allmend_fuse::Callers::is_examining_link).
 pub fn is_examining_link(thread: u32) -> bool {
     matches!(registers(thread), Some((libc::SYS_name_to_handle_at | libc::SYS_readlinkat, _)))
 }
 
-/// See [`Kernel::is_listing_xattrs`](allmend_fuse::Kernel::is_listing_xattrs).
+/// See [`Callers::is_listing_xattrs`](allmend_fuse::Callers::is_listing_xattrs).
 pub fn is_listing_xattrs(thread: u32) -> bool {
     matches!(registers(thread), Some((libc::SYS_listxattr | libc::SYS_llistxattr | libc::SYS_flistxattr, _)))
 }
@@ -130,7 +130,7 @@ pub fn is_probing(thread: u32) -> bool {
     }
 }
 
-/// See [`Kernel::open_flags`](allmend_fuse::Kernel::open_flags).
+/// See [`Callers::open_flags`](allmend_fuse::Callers::open_flags).
 pub fn open_flags(thread: u32) -> Option<libc::c_int> {
     Some(match registers(thread)? {
         (libc::SYS_openat, [_, _, flags, ..]) => flags as _,

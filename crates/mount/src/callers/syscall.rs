@@ -64,7 +64,7 @@ pub(super) fn registers_at_once(thread: u32) -> Option<Call> {
     dialects::is_plainly_native(call, place).then_some(call)
 }
 
-/// See [`Kernel::is_in_queued_try`](allmend_fuse::Kernel::is_in_queued_try). Without its stack, only a plain read is ruled out.
+/// See [`Callers::is_in_queued_try`](allmend_fuse::Callers::is_in_queued_try). Without its stack, only a plain read is ruled out.
 pub fn is_in_queued_try(thread: u32) -> bool {
     let call = registers_of_waiter(thread);
     match stack(thread) {
@@ -147,7 +147,7 @@ pub(crate) fn submissions(thread: u32, call: Option<Call>, memory: &Memory) -> O
     }
 }
 
-/// See [`Kernel::is_reading_xattr`](allmend_fuse::Kernel::is_reading_xattr).
+/// See [`Callers::is_reading_xattr`](allmend_fuse::Callers::is_reading_xattr).
 pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
     let address = match registers(thread)? {
         (libc::SYS_getxattr | libc::SYS_lgetxattr | libc::SYS_fgetxattr, [_, address, ..]) => address,
@@ -160,13 +160,13 @@ pub fn is_reading_xattr(thread: u32, name: &[u8]) -> Option<bool> {
     Some(bytes.strip_suffix(b"\0") == Some(name))
 }
 
-/// See [`Kernel::may_wait_for_page`](allmend_fuse::Kernel::may_wait_for_page). `wchan` names the function in which it sleeps, or says 0.
+/// See [`Callers::may_wait_for_page`](allmend_fuse::Callers::may_wait_for_page). `wchan` names the function in which it sleeps, or says 0.
 pub fn may_wait_for_page(thread: u32) -> bool {
     let place = read(thread, "wchan").and_then(|it| String::from_utf8(it).ok());
     place.is_none_or(|it| it == "0" || it.contains("folio") || it.contains("page")) && !has_gone_on(thread)
 }
 
-/// See [`Kernel::has_gone_on`](allmend_fuse::Kernel::has_gone_on): it sleeps outside FUSE, or on a page that it wants to use.
+/// See [`Callers::has_gone_on`](allmend_fuse::Callers::has_gone_on): it sleeps outside FUSE, or on a page that it wants to use.
 /// Without its stack, that shows only if it is outside any call. A ring's worker shows the same, but has no address in the program.
 pub fn has_gone_on(thread: u32) -> bool {
     let clears = |stack: &str| stack.contains("truncate_") || stack.contains("invalidate_inode_pages");
@@ -194,7 +194,7 @@ pub(crate) fn maps(thread: u32) -> String {
 /// How a context of AIO ends its line. That is the only path which [`maps`] keeps.
 pub(super) const AIO_NAME: &str = " /[aio] (deleted)";
 
-/// See [`Kernel::buffer_of`](allmend_fuse::Kernel::buffer_of). `file_below` finds the file of ours that an overlay's path stands for.
+/// See [`Callers::buffer_of`](allmend_fuse::Callers::buffer_of). `file_below` finds the file of ours that an overlay's path stands for.
 pub fn buffer_of(
     thread: u32,
     connection: Connection,
@@ -351,7 +351,7 @@ fn copy_from(thread: u32, segments: &[Range<u64>]) -> Option<Vec<u8>> {
     (count == bytes.len() as isize).then_some(bytes)
 }
 
-/// See [`Kernel::holds_without_namesake`](allmend_fuse::Kernel::holds_without_namesake).
+/// See [`Callers::holds_without_namesake`](allmend_fuse::Callers::holds_without_namesake).
 pub fn holds_without_namesake(thread: u32, ino: u64) -> bool {
     let mut descriptors = Descriptors::of(thread);
     let describe = |entry: std::fs::DirEntry| {
@@ -364,7 +364,7 @@ pub fn holds_without_namesake(thread: u32, ino: u64) -> bool {
     !its.is_empty() && !others.iter().any(|(_, path)| its.iter().any(|(_, own)| own == path))
 }
 
-/// See [`Kernel::may_hold_former`](allmend_fuse::Kernel::may_hold_former).
+/// See [`Callers::may_hold_former`](allmend_fuse::Callers::may_hold_former).
 pub fn may_hold_former(thread: u32, name: &[u8]) -> bool {
     let Ok(all) = std::fs::read_dir(format!("/proc/{thread}/fd")) else { return true };
     let ending = [b"/", name, b" (deleted)"].concat();

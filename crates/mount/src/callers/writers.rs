@@ -16,7 +16,7 @@ use crate::callers::syscall::{
 use crate::mountpoint::Connection;
 use crate::threads::spawn_blocking;
 
-/// See [`Kernel::write_call`](allmend_fuse::Kernel::write_call).
+/// See [`Callers::write_call`](allmend_fuse::Callers::write_call).
 pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> WriteCall {
     let call = if write.is_answered { registers(write.thread) } else { registers_of_waiter(write.thread) };
     let memory = Memory::of(write.thread);
@@ -158,7 +158,7 @@ fn room_for(write: &Write) -> u64 {
     limits.lines().find_map(limit).unwrap_or(u64::MAX).saturating_sub(write.offset)
 }
 
-/// See [`Kernel::may_be_in_a_ring`](allmend_fuse::Kernel::may_be_in_a_ring). So may any caller that cannot be traced.
+/// See [`Callers::may_be_in_a_ring`](allmend_fuse::Callers::may_be_in_a_ring). So may any caller that cannot be traced.
 pub fn may_be_in_a_ring(thread: u32) -> bool {
     let call = registers_of_waiter(thread);
     is_in_a_ring(thread, call) || call.is_none() && read(thread, "syscall").is_none()
@@ -169,7 +169,7 @@ fn is_in_a_ring(thread: u32, call: Option<Call>) -> bool {
     call.map_or_else(|| is_ring_worker(thread) || is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter)
 }
 
-/// See [`Kernel::goes_by_position`](allmend_fuse::Kernel::goes_by_position). An entry without an offset must fit the request,
+/// See [`Callers::goes_by_position`](allmend_fuse::Callers::goes_by_position). An entry without an offset must fit the request,
 /// and none that has an offset may.
 pub fn goes_by_position(transfer: Transfer) -> bool {
     let Transfer { thread, ino, offset, length, is_write, is_after_ring, cut_at_pages } = transfer;
@@ -199,7 +199,7 @@ pub fn goes_by_position(transfer: Transfer) -> bool {
         && entries.iter().all(|it| it.offset.is_none() && it.flags & libc::RWF_APPEND as u32 == 0)
 }
 
-/// See [`Kernel::asks_to_truncate`](allmend_fuse::Kernel::asks_to_truncate).
+/// See [`Callers::asks_to_truncate`](allmend_fuse::Callers::asks_to_truncate).
 pub async fn asks_to_truncate(thread: u32, size: u64, patience: Duration) -> Option<bool> {
     // The kernel's own truncate does not pass through the VFS.
     let look =

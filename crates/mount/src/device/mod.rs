@@ -5,6 +5,7 @@
 #![allow(unsafe_code)]
 
 pub mod board;
+mod callers;
 mod copies;
 mod held_pages;
 pub mod notifier;
@@ -17,9 +18,9 @@ mod senders;
 pub mod timeouts;
 pub mod waker;
 pub mod walker;
+mod watchdog;
 mod workload;
 
-use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
@@ -31,10 +32,7 @@ use allmend_fuse::protocol::abi::{self, InvalidateInodeOut, NodeId, OutHeader};
 use allmend_fuse::protocol::notification::Notification;
 use allmend_fuse::protocol::reply::Reply;
 use allmend_fuse::tables::{Note, Tables};
-use allmend_fuse::{
-    Buffer, Check, Credentials, Holding, Kernel, Offers, Place, Posted, Purpose, Rights, Sight, Transfer,
-    Walker, Write, WriteCall,
-};
+use allmend_fuse::{Holding, Kernel, Offers, Rights, Walker};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -42,21 +40,15 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::io::Errno;
 use zerocopy::{FromBytes, IntoBytes};
 
-use crate::callers::checks::{self, Glances};
-use crate::callers::priority::LOAN;
-use crate::callers::procfs::{self, Procfs};
-use crate::callers::{purposes, syscall, writers};
-use crate::device::board::{Board, List};
+use crate::callers::checks::Glances;
+use crate::callers::procfs::Procfs;
+use crate::device::board::Board;
 use crate::device::notifier::Notifier;
 use crate::device::own_calls::OwnCalls;
 use crate::device::requests::Requests;
 use crate::device::responders::Means;
 use crate::device::timeouts::Timeouts;
 use crate::mountpoint::{Connection, Mountpoint};
-use crate::threads::spawn_blocking;
-
-/// How long a look at a caller's memory may take. The guess that then stands is the one that loses no data.
-const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 
 /// An open `/dev/fuse`.
 pub struct Device {
@@ -205,174 +197,16 @@ impl Kernel for Device {
         self.requests.has_any()
     }
 
-    fn keep_callers(&self, until: allmend_env::Instant) -> bool {
-        self.board.keep_callers(until);
-        !self.is_cut_off()
-    }
-
     fn is_cut_off(&self) -> bool {
         events(&self.fd).contains(PollFlags::ERR)
-    }
-
-    fn serves(&self, thread: u32, uid: u32) -> bool {
-        self.procfs.serves(thread, uid)
-    }
-
-    fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
-        self.procfs.credentials(thread, uid, gid)
-    }
-
-    fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
-        procfs::has_run(thread).boxed_local()
-    }
-
-    fn lend_priority(&self, thread: u32) {
-        let board = self.board.clone();
-        if let Some(loan) = board.notices().loans.lend(thread) {
-            allmend_env::spawn(allmend_env::sleep(LOAN).map(move |()| board.notices().loans.end(loan)));
-        }
-    }
-
-    fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight> {
-        procfs::look_at(thread).boxed_local()
-    }
-
-    fn has_gone_on(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::has_gone_on(thread)).map(Result::unwrap_or_default).boxed_local()
-    }
-
-    fn may_wait_for_page(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || syscall::may_wait_for_page(thread));
-        look.map(|may| may.unwrap_or(true)).boxed_local()
-    }
-
-    fn write_call(&self, write: Write, needs_place: bool) -> LocalBoxFuture<'static, WriteCall> {
-        let connection = self.connection;
-        let look = spawn_blocking(move || writers::write_call(&write, needs_place, connection));
-        look.map(|call| call.unwrap_or(WriteCall::at(Place::Doubtful))).boxed_local()
-    }
-
-    fn hides_call(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || procfs::read(thread, "syscall").is_none())
-            .map(|it| it.unwrap_or(true))
-            .boxed_local()
-    }
-
-    fn may_be_a_piece(&self, write: &Write) -> bool {
-        !self.glances.is_writing(write.thread, write.data.len())
     }
 
     fn passes_on_syncs(&self) -> bool {
         self.connection.major != 0
     }
 
-    fn has_short_words(&self, thread: u32) -> bool {
-        crate::callers::dialects::has_short_words(thread)
-    }
-
-    fn is_ring_worker(&self, thread: u32) -> bool {
-        procfs::is_ring_worker(thread)
-    }
-
-    fn may_be_in_a_ring(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || writers::may_be_in_a_ring(thread));
-        // The look may wait for a `munmap` or an `execve` that waits for this request.
-        allmend_env::timeout(LOOK_MAX, look).map(|it| !matches!(it, Ok(Ok(false)))).boxed_local()
-    }
-
-    fn goes_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, bool> {
-        let Transfer { thread, is_after_ring, .. } = transfer;
-        let look = async move {
-            allmend_env::failpoint("mount.position.before_look").await;
-            spawn_blocking(move || writers::goes_by_position(transfer)).await.ok()
-        };
-        // In doubt it does, if a ring is known to be involved.
-        let guess = move || is_after_ring || procfs::is_ring_worker(thread);
-        allmend_env::timeout(LOOK_MAX, look)
-            .map(move |it| it.ok().flatten().unwrap_or_else(guess))
-            .boxed_local()
-    }
-
-    fn is_in_queued_try(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::is_in_queued_try(thread)).map(|it| it.unwrap_or(true)).boxed_local()
-    }
-
-    fn asks_to_truncate(&self, thread: u32, size: u64) -> LocalBoxFuture<'static, Option<bool>> {
-        writers::asks_to_truncate(thread, size, LOOK_MAX).boxed_local()
-    }
-
-    fn has_as_output(&self, thread: u32, ino: u64) -> bool {
-        crate::callers::descriptors::has_as_output(thread, ino)
-    }
-
-    fn kept_open(&self, thread: u32, among: BTreeSet<u64>) -> LocalBoxFuture<'static, BTreeSet<u64>> {
-        let look = spawn_blocking(move || crate::callers::descriptors::kept_open(thread, &among));
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
-    fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
-        let look = spawn_blocking(move || purposes::purpose(thread));
-        look.map(|purpose| purpose.unwrap_or(Purpose::Unknown)).boxed_local()
-    }
-
-    fn program_of(&self, thread: u32) -> Option<allmend_fuse::Program> {
-        crate::callers::programs::program_of(thread)
-    }
-
-    fn command_of(&self, process: u32) -> LocalBoxFuture<'static, Option<String>> {
-        let look = spawn_blocking(move || crate::callers::programs::command_of(process));
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
-    fn is_changing_owner(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || purposes::is_changing_owner(thread));
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
-    fn is_opening_handle(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || purposes::is_opening_handle(thread));
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
-    fn is_examining_link(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || purposes::is_examining_link(thread));
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
     fn learn_generations(&self, of: allmend_fuse::Generations) {
         _ = self.own_calls.generations.set(of);
-    }
-
-    fn is_listing_xattrs(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || purposes::is_listing_xattrs(thread));
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
-    fn open_flags(&self, thread: u32) -> LocalBoxFuture<'static, Option<libc::c_int>> {
-        let look = spawn_blocking(move || purposes::open_flags(thread));
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
-    fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = spawn_blocking(move || checks::check(thread, 0).is_some());
-        look.map(Result::unwrap_or_default).boxed_local()
-    }
-
-    fn check_by(&self, thread: u32, uid: u32) -> LocalBoxFuture<'static, Option<Check>> {
-        match self.glances.check(thread, uid) {
-            Some(check) => std::future::ready(check).boxed_local(),
-            None => spawn_blocking(move || checks::check(thread, uid))
-                .map(Result::unwrap_or_default)
-                .boxed_local(),
-        }
-    }
-
-    fn is_about_to_create(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        let look = move || checks::is_about_to_create(thread);
-        match self.glances.is_about_to_create(thread) {
-            Some(is) => std::future::ready(is).boxed_local(),
-            None => spawn_blocking(look).map(Result::unwrap_or_default).boxed_local(),
-        }
     }
 
     fn note_probe(&self, thread: u32, ino: u64) {
@@ -383,57 +217,8 @@ impl Kernel for Device {
         crate::request_timeout_setting().is_some()
     }
 
-    fn own_ids(&self, thread: u32) -> Option<(u32, u32)> {
-        procfs::ids_in(&procfs::read(thread, "status")?)
-    }
-
-    fn keeps_set_id(&self, thread: u32, group: Option<u32>) -> bool {
-        procfs::keeps_set_id(thread, group) == Some(true)
-    }
-
-    fn may_hold_former(&self, thread: u32, name: Vec<u8>) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::may_hold_former(thread, &name))
-            .map(|it| it.unwrap_or(true))
-            .boxed_local()
-    }
-
-    fn holds_without_namesake(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::holds_without_namesake(thread, ino))
-            .map(Result::unwrap_or_default)
-            .boxed_local()
-    }
-
-    fn is_in_first_user_namespace(&self, thread: u32) -> bool {
-        procfs::is_in_first_user_namespace(thread)
-    }
-
     fn has_security_labels(&self) -> bool {
         ["/sys/fs/selinux/enforce", "/sys/fs/smackfs/load"].iter().any(|it| std::path::Path::new(it).exists())
-    }
-
-    fn is_within(&self, thread: u32, start: &'static str) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || checks::is_within(thread, start)).map(Result::unwrap_or_default).boxed_local()
-    }
-
-    fn is_revalidating_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || checks::is_revalidating_overlay(thread))
-            .map(Result::unwrap_or_default)
-            .boxed_local()
-    }
-
-    fn buffer_of(
-        &self,
-        thread: u32,
-        ino: u64,
-        bytes: Range<u64>,
-        may_repeat: bool,
-    ) -> LocalBoxFuture<'static, Buffer> {
-        let connection = self.connection;
-        let file_below = self.own_calls.prober();
-        let look = spawn_blocking(move || {
-            syscall::buffer_of(thread, connection, ino, bytes, may_repeat, file_below)
-        });
-        look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
     }
 
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
@@ -486,31 +271,12 @@ impl Kernel for Device {
         self.own_calls.hold_pages(inode, parts, only_user).boxed_local()
     }
 
-    fn held_files(&self) -> LocalBoxFuture<'static, BTreeSet<u64>> {
-        self.own_calls.held_files().boxed_local()
-    }
-
     fn has_futexes(&self) -> bool {
         true
     }
 
-    fn futex_waits(&self) -> LocalBoxFuture<'static, BTreeSet<(u64, u64)>> {
-        self.own_calls.futex_waits().boxed_local()
-    }
-
     fn wake_futexes(&self, inode: NodeId, offsets: Vec<u64>) -> LocalBoxFuture<'static, bool> {
         self.own_calls.wake_futexes(inode, offsets).boxed_local()
-    }
-
-    fn copies_under_way(
-        &self,
-        threads: Vec<u32>,
-        which: allmend_fuse::Copies,
-    ) -> LocalBoxFuture<'static, Option<Vec<allmend_fuse::FileBytes>>> {
-        let connection = self.connection;
-        spawn_blocking(move || crate::callers::copiers::copies_under_way(connection, &threads, which))
-            .map(Result::ok)
-            .boxed_local()
     }
 
     fn background_max(&self) -> u64 {
@@ -534,32 +300,6 @@ impl Kernel for Device {
         self.own_calls.is_stat(thread)
     }
 
-    fn is_reading_xattr(&self, thread: u32, name: &'static [u8]) -> LocalBoxFuture<'static, Option<bool>> {
-        let look = spawn_blocking(move || syscall::is_reading_xattr(thread, name));
-        look.map(|is_reading| is_reading.ok().flatten()).boxed_local()
-    }
-
-    fn killed(&self, thread: u32, may_be_gone: bool) -> LocalBoxFuture<'static, ()> {
-        procfs::killed(thread, may_be_gone).boxed_local()
-    }
-
-    fn post_pages(&self, inode: NodeId, may_be_dirtied: bool) -> Option<Posted> {
-        let list = if may_be_dirtied { List::Writable } else { List::Clean };
-        Some(Box::new(self.board.is_watched.get().then(|| self.board.post(list, inode))??))
-    }
-
-    fn post(&self, inode: NodeId) -> Option<Posted> {
-        Some(Box::new(self.board.post(List::Open, inode)?))
-    }
-
-    fn post_end(&self, inode: NodeId, size: u64) -> Option<Posted> {
-        Some(Box::new(self.board.post_end(inode, size)?))
-    }
-
-    fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted> {
-        Some(Box::new(self.board.post_seek(inode, thread)?))
-    }
-
     fn walker(&self, names: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>> {
         walker::start((self.path.clone(), self.connection), names).boxed_local()
     }
@@ -570,6 +310,10 @@ impl Kernel for Device {
 
     fn page_bytes(&self) -> u64 {
         rustix::param::page_size() as u64
+    }
+
+    fn awaits_quiet(&self) -> bool {
+        true
     }
 }
 

@@ -265,13 +265,13 @@ impl OwnCalls {
             .map(|(_, held)| held.map(|(pipe, lengths)| Holding { pages: Box::new(pipe), lengths }))
     }
 
-    /// See [`Kernel::held_files`](allmend_fuse::Kernel::held_files).
+    /// See [`Callers::held_files`](allmend_fuse::Callers::held_files).
     pub fn held_files(&self) -> impl Future<Output = BTreeSet<u64>> + use<> {
         self.spawn(|shared| Some(holders::files(shared.connection)))
             .map(|(_, files)| files.unwrap_or_default())
     }
 
-    /// See [`Kernel::futex_waits`](allmend_fuse::Kernel::futex_waits).
+    /// See [`Callers::futex_waits`](allmend_fuse::Callers::futex_waits).
     pub fn futex_waits(&self) -> impl Future<Output = BTreeSet<(u64, u64)>> + use<> {
         self.spawn(|shared| Some(futexes::waits(shared.connection)))
             .map(|(_, waits)| waits.unwrap_or_default())

@@ -1,5 +1,7 @@
 //! A node's machine: the model of its kernel, joined to the real adapter through the adapter's own seam.
 
+mod callers;
+
 use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
@@ -11,11 +13,10 @@ use allmend_env::sim::Host;
 use allmend_env::{self as env, Task, sleep};
 use allmend_fs::{FileId, Fs};
 use allmend_fuse::{
-    Adapter, Check, Credentials, Features, NodeId, Notification, Posted, Purpose, Reply, Rights, Sight, Walk,
-    Walker, ending,
+    Adapter, Features, Generations, Holding, NodeId, Notification, Posted, Reply, Rights, Walk, Walker,
 };
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
-use allmend_kernel_model::{Call, Device, Kernel, Process, Release};
+use allmend_kernel_model::{Device, Kernel, Process, Release};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -290,67 +291,8 @@ impl allmend_fuse::Kernel for Machine {
         call.map(|(_, outcome)| outcome.is_some()).boxed_local()
     }
 
-    fn post_gate(&self, dir: NodeId) -> Option<Posted> {
-        let place = Rc::new(dir);
-        let mut gates = self.gates.borrow_mut();
-        gates.retain(|place| place.strong_count() > 0);
-        gates.push(Rc::downgrade(&place));
-        Some(Box::new(place))
-    }
-
     fn has_request(&self) -> bool {
         self.device.has_request()
-    }
-
-    fn credentials(&self, thread: u32, uid: u32, _: u32) -> Option<Credentials> {
-        let found = self.kernel.credentials_of(thread).filter(|found| found.uid == uid)?;
-        Some(Credentials {
-            capabilities: if found.uid == 0 { u64::MAX } else { 0 },
-            ..Credentials::default()
-        })
-    }
-
-    fn purpose(&self, thread: u32) -> LocalBoxFuture<'static, Purpose> {
-        let purpose = match self.kernel.call_of(thread) {
-            Call::Stat | Call::Open | Call::Create => Purpose::Look { climbs: false },
-            Call::Rename(flags) => {
-                // Not every node may read its callers' memory.
-                let paths = self.kernel.paths_of(thread).filter(|_| self.mount.number.is_multiple_of(2));
-                let endings = paths.map(|paths| paths.map(|it| ending(it.as_bytes())));
-                Purpose::Rename { climbs: false, may_replace: flags != libc::RENAME_NOREPLACE, endings }
-            }
-            Call::Remove => Purpose::Remove { climbs: false },
-            Call::Change => Purpose::Change { climbs: false },
-            Call::Other => Purpose::Other { climbs: false },
-        };
-        Box::pin(async move { purpose })
-    }
-
-    fn is_checking(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        std::future::ready(self.kernel.is_checking(thread)).boxed_local()
-    }
-
-    fn check_by(&self, thread: u32, _: u32) -> LocalBoxFuture<'static, Option<Check>> {
-        let check = match self.kernel.call_of(thread) {
-            Call::Create => Check::OfCreate,
-            Call::Rename(0) => Check::OfRename,
-            Call::Remove => Check::OfRemoval,
-            _ => Check::Plain,
-        };
-        std::future::ready(self.kernel.is_checking(thread).then_some(check)).boxed_local()
-    }
-
-    fn is_about_to_create(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        std::future::ready(self.kernel.is_in_atomic_open(thread)).boxed_local()
-    }
-
-    fn look_at(&self, thread: u32) -> LocalBoxFuture<'static, Sight> {
-        let sight = match () {
-            () if !self.kernel.is_in_call(thread) => Sight::Elsewhere,
-            () if self.kernel.is_asleep(thread) => Sight::Blocked,
-            () => Sight::Running { user_ticks: 0 },
-        };
-        Box::pin(async move { sight })
     }
 
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
@@ -403,32 +345,116 @@ impl allmend_fuse::Kernel for Machine {
         self.own_stats.borrow().contains(&thread)
     }
 
-    fn grace(&self) -> Duration {
-        match self.farm.upgrade().is_some_and(|farm| farm.scenario.kills_programs()) {
-            // A node gives none just after it has let another caller go.
-            true => Duration::ZERO,
-            false => allmend_fuse::GRACE,
-        }
+    // The model leaves out the rest.
+
+    fn expire_dentries(&self, dir: NodeId, names: Vec<Bytes>) -> LocalBoxFuture<'static, ()> {
+        let sent =
+            Vec::from_iter(names.into_iter().map(|name| self.notify(Notification::ExpireDentry(dir, name))));
+        Box::pin(async { drop(futures::future::join_all(sent).await) })
     }
 
-    fn killed(&self, thread: u32, _: bool) -> LocalBoxFuture<'static, ()> {
-        if !self.farm.upgrade().is_some_and(|farm| farm.scenario.kills_programs()) {
-            return Box::pin(std::future::pending());
-        }
-        let kernel = self.kernel.clone();
-        Box::pin(async move {
-            while !kernel.is_killed(thread) {
-                sleep(Duration::from_millis(50)).await;
-            }
-        })
+    fn timeout_rounding(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(20)
     }
 
-    fn has_run(&self, thread: u32) -> LocalBoxFuture<'static, ()> {
-        let kernel = self.kernel.clone();
-        Box::pin(async move {
-            while kernel.is_runnable(thread) {
-                sleep(Duration::from_millis(1)).await;
-            }
-        })
+    fn review(&self, _inodes: Vec<NodeId>) -> LocalBoxFuture<'static, Option<Vec<Option<Rights>>>> {
+        Box::pin(async { None })
+    }
+
+    fn has_yet_to_raise(&self, _inode: NodeId) -> bool {
+        false
+    }
+
+    fn is_cut_off(&self) -> bool {
+        false
+    }
+
+    fn note_probe(&self, _thread: u32, _ino: u64) {}
+
+    fn times_requests_out(&self) -> bool {
+        false
+    }
+
+    fn has_security_labels(&self) -> bool {
+        false
+    }
+
+    fn passes_on_syncs(&self) -> bool {
+        true
+    }
+
+    fn learn_generations(&self, _of: Generations) {}
+
+    fn expect_dirty_pages(&self) -> LocalBoxFuture<'static, ()> {
+        Box::pin(async {})
+    }
+
+    fn expect_no_dirty_pages(&self) {}
+
+    fn send_dirty_pages(&self) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { false })
+    }
+
+    fn hold_pages(
+        &self,
+        _inode: NodeId,
+        _parts: Vec<Range<u64>>,
+        _only_user: Option<u32>,
+    ) -> LocalBoxFuture<'static, Option<Holding>> {
+        Box::pin(async { None })
+    }
+
+    fn has_futexes(&self) -> bool {
+        false
+    }
+
+    fn wake_futexes(&self, _inode: NodeId, _offsets: Vec<u64>) -> LocalBoxFuture<'static, bool> {
+        Box::pin(async { true })
+    }
+
+    fn background_max(&self) -> u64 {
+        u16::MAX.into()
+    }
+
+    fn note_waiter(&self, _thread: u32) {}
+
+    fn request_pages_limit(&self) -> Option<u16> {
+        None
+    }
+
+    fn page_bytes(&self) -> u64 {
+        4096
+    }
+}
+
+impl allmend_fuse::Watchdog for Machine {
+    fn post_gate(&self, dir: NodeId) -> Option<Posted> {
+        let place = Rc::new(dir);
+        let mut gates = self.gates.borrow_mut();
+        gates.retain(|place| place.strong_count() > 0);
+        gates.push(Rc::downgrade(&place));
+        Some(Box::new(place))
+    }
+
+    // The model leaves out the rest.
+
+    fn keep_callers(&self, _until: allmend_env::Instant) -> bool {
+        true
+    }
+
+    fn post_pages(&self, _inode: NodeId, _may_be_dirtied: bool) -> Option<Posted> {
+        None
+    }
+
+    fn post(&self, _inode: NodeId) -> Option<Posted> {
+        None
+    }
+
+    fn post_end(&self, _inode: NodeId, _size: u64) -> Option<Posted> {
+        None
+    }
+
+    fn post_seek(&self, _inode: NodeId, _thread: u32) -> Option<Posted> {
+        None
     }
 }

@@ -1,19 +1,17 @@
 //! A kernel whose notifications and callers are kept off the processor.
 
+mod kernel;
+
 use std::future::{pending, ready};
 
 use allmend_env::sim::Sim;
 use allmend_format::{BlockAddr, FileId};
-use bytes::Bytes;
-use futures::future::LocalBoxFuture;
 
 use super::*;
 use crate::cache::Attributes;
 use crate::cache::pages::PATIENCE;
 use crate::handshake::Features;
-use crate::kernel::{Credentials, Kernel, Rights, Sight, Walker};
 use crate::protocol::abi::{Attr, NodeId};
-use crate::protocol::reply::Reply;
 use crate::tables::Tables;
 
 /// The thread of the node's own `stat`.
@@ -36,95 +34,6 @@ pub struct Slow {
     lacks_inode: Cell<bool>,
     /// Whether the inode's lock is free. `None` if the node cannot reach the inode.
     is_unlocked: Cell<Option<bool>>,
-}
-
-impl Kernel for Slow {
-    fn notify(&self, notification: Notification) -> LocalBoxFuture<'static, bool> {
-        if matches!(notification, Notification::DropPages(..)) {
-            return Box::pin(ready(true));
-        }
-        self.notifications.update(|count| count + 1);
-        Box::pin(pending())
-    }
-
-    fn rights_of(&self, _: NodeId, _: bool) -> LocalBoxFuture<'static, Option<Rights>> {
-        unreachable!()
-    }
-
-    fn is_own_stat(&self, thread: u32) -> bool {
-        thread == OWN
-    }
-
-    fn size_of(&self, _: NodeId) -> LocalBoxFuture<'static, Option<u64>> {
-        if self.is_starved.get() { Box::pin(pending()) } else { Box::pin(ready(Some(self.size.get()))) }
-    }
-
-    fn has_yet_to_raise(&self, _: NodeId) -> bool {
-        self.is_starved.get() && !self.is_raiser_asleep.get()
-    }
-
-    fn expire_attributes(&self, _: NodeId) -> bool {
-        !self.lacks_inode.get()
-    }
-
-    fn has_run(&self, _: u32) -> LocalBoxFuture<'static, ()> {
-        Box::pin(pending())
-    }
-
-    fn lend_priority(&self, _: u32) {
-        self.has_let_all_run.update(|had| had || self.heeds_loans.get());
-    }
-
-    fn may_wait_for_page(&self, _: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(ready(!self.is_behind_a_lock.get()))
-    }
-
-    fn reply(&self, _: u64, _: Result<Reply, Errno>) {
-        unreachable!()
-    }
-
-    fn background_max(&self) -> u64 {
-        2
-    }
-
-    fn has_request(&self) -> bool {
-        false
-    }
-
-    fn credentials(&self, _: u32, _: u32, _: u32) -> Option<Credentials> {
-        unreachable!()
-    }
-
-    fn look_at(&self, _: u32) -> LocalBoxFuture<'static, Sight> {
-        Box::pin(ready(match () {
-            () if self.has_let_all_run.get() => Sight::Elsewhere,
-            () if self.is_starved.get() => Sight::Running { user_ticks: 0 },
-            () => Sight::Blocked,
-        }))
-    }
-
-    fn stat(&self, _: NodeId) -> LocalBoxFuture<'static, u32> {
-        unreachable!()
-    }
-
-    fn outlast_write_backs(&self, _: NodeId, _: Range<u64>) -> LocalBoxFuture<'static, bool> {
-        Box::pin(ready(false))
-    }
-
-    fn outlast_lock_holder(&self, _: NodeId) -> LocalBoxFuture<'static, bool> {
-        match self.is_unlocked.get() {
-            Some(false) => Box::pin(pending()),
-            is_unlocked => Box::pin(ready(is_unlocked.is_some())),
-        }
-    }
-
-    fn is_ours(&self, _: u32) -> bool {
-        unreachable!()
-    }
-
-    fn walker(&self, _: Vec<Bytes>) -> LocalBoxFuture<'static, Option<Walker>> {
-        unreachable!()
-    }
 }
 
 /// Plays `scene` with an empty file that is open.

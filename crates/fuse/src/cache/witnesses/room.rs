@@ -152,7 +152,7 @@ impl Cache {
         true
     }
 
-    /// See [`Kernel::copies_under_way`](crate::Kernel::copies_under_way).
+    /// See [`Callers::copies_under_way`](crate::Callers::copies_under_way).
     pub async fn copies_under_way(&self, which: Copies) -> Option<Vec<FileBytes>> {
         let mut mappers =
             Vec::from_iter(self.witnessed_files().iter().filter_map(|it| it.pages().readers.last.get()));
