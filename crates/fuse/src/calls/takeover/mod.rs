@@ -25,8 +25,8 @@ mod dismissed;
 mod handover;
 mod patience;
 mod programs;
+mod resuming;
 mod risks;
-mod takeover;
 mod verdict;
 
 use std::cell::{Cell, RefCell};
