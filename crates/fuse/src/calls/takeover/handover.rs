@@ -17,7 +17,7 @@ use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 
 use super::descriptors::Descriptor;
-use super::takeover::AT_ONCE;
+use super::resuming::AT_ONCE;
 use super::{Phase, Succession};
 use crate::cache::inodes::Inode;
 use crate::calls::Adapter;

@@ -12,8 +12,8 @@ use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::descriptors::Descriptor;
+use super::resuming::AT_ONCE;
 use super::risks::Stake;
-use super::takeover::AT_ONCE;
 use super::{Holder, Loss, Member, Succession};
 use crate::calls::Adapter;
 use crate::protocol::abi::NodeId;
