@@ -67,3 +67,7 @@ groups:
         expr: increase(allmend_peer_strangers_total[10m]) > 10
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is called by something that is not one of its peers."}
+      - alert: AllmendUnsafeSetting
+        expr: allmend_unsafe_settings > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} runs with a setting that a fresh mount would refuse."}

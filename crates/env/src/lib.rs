@@ -11,6 +11,7 @@ mod faults;
 mod known_bugs;
 mod lobby;
 pub mod net;
+mod refusals;
 #[cfg(feature = "sim")]
 pub mod sim;
 mod task;
@@ -23,6 +24,7 @@ pub use faults::{Bug, failpoint, planted, reached};
 #[cfg(feature = "faults")]
 pub use known_bugs::{known_bug, known_race, skipped};
 pub use lobby::Lobby;
+pub use refusals::{alerts, raise_alert, refuse_unless_running};
 pub use task::{Task, at_process_exit, block_on, spawn, yield_now};
 pub use time::{Elapsed, Instant, now, pause_for, sleep, sleep_until, timeout, wall_clock};
 pub use turns::{Crowd, Pace};

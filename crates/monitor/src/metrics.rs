@@ -13,6 +13,7 @@ use crate::latency::{Histogram, Latencies};
 #[rustfmt::skip]
 const METRICS: &[(&str, &str, &str)] = &[
     ("mounted_seconds", "/node/mounted_seconds", "How long this incarnation has been mounted."),
+    ("unsafe_settings", "/node/unsafe_settings", "Settings that a fresh mount would refuse. The log and `allmend top` name them."),
     ("volume_size_bytes", "/capacity/size_bytes", "The space that the volume has for files."),
     ("volume_free_bytes", "/capacity/free_bytes", "How much of it was free a few seconds ago."),
     ("volume_files", "/capacity/files", "The files and directories on the volume."),

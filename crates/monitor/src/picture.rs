@@ -58,6 +58,8 @@ pub(crate) struct Node {
     pub state: SlotState,
     /// `None` if it did not answer.
     pub load: Option<Load>,
+    /// The unsafe settings that it runs with.
+    pub alerts: Vec<String>,
 }
 
 /// A node that has lately died and been recovered.
@@ -218,11 +220,14 @@ impl Node {
     fn new(Sighting { node, name, state, earlier, report }: &Sighting) -> Self {
         let earlier = earlier.as_ref().map_or(&Value::Null, |earlier| &earlier.stats);
         let load = report.as_ref().map(|report| Load::between(earlier, &report.stats));
-        Self { node: node.to_string(), name: name.clone(), state: *state, load }
+        let alerts = report.iter().flat_map(|report| report.alerts.clone()).collect();
+        Self { node: node.to_string(), name: name.clone(), state: *state, load, alerts }
     }
 
     pub(crate) fn is_well(&self) -> bool {
-        self.state == SlotState::Active && self.load.as_ref().is_some_and(|load| load.lease_seconds > 0.0)
+        self.state == SlotState::Active
+            && self.alerts.is_empty()
+            && self.load.as_ref().is_some_and(|load| load.lease_seconds > 0.0)
     }
 
     fn prominence(&self) -> f64 {
@@ -287,6 +292,18 @@ mod tests {
         let Picture { nodes, .. } = Picture::new(String::new(), None, &sightings);
         assert!(nodes[0].name == "render1" && nodes[0].load.is_none());
         assert_eq!(nodes[1].load.as_ref().unwrap().calls_per_second, 50.0);
+    }
+
+    #[test]
+    fn a_node_with_an_unsafe_setting_comes_first_and_its_whole_reason_is_shown() {
+        let reason = format!("{}use a local disk", "this cannot be made right; ".repeat(5));
+        let report = |alerts: &[&str]| json!({"stats": {"node": {"lease_seconds": 0.4}}, "alerts": alerts});
+        let sightings = [sighting(0, Value::Null, report(&[])), sighting(1, Value::Null, report(&[&reason]))];
+        let picture = Picture::new(String::new(), None, &sightings);
+        assert_eq!(picture.nodes[0].name, "render1");
+        let text = crate::as_text(&picture);
+        assert!(text.starts_with("1 of 2 nodes well") && text.lines().all(|line| line.len() <= 80), "{text}");
+        assert!(Vec::from_iter(text.split_whitespace()).join(" ").contains(&reason), "{text}");
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::time::Duration;
 use allmend_cluster::Channel;
 use allmend_device::{PathState, PathStatus};
 use allmend_env::net::Listener;
-use allmend_env::{Instant, now};
+use allmend_env::{Instant, alerts, now};
 use allmend_fs::{Fs, Lock, QuotaReport};
 use futures::FutureExt;
 use futures::future::{LocalBoxFuture, Shared};
@@ -38,6 +38,8 @@ pub(crate) struct Report {
     pub waits: Vec<Waiting>,
     pub hot: Vec<Hot>,
     pub jobs: Vec<Job>,
+    /// The unsafe settings that it runs with.
+    pub alerts: Vec<String>,
 }
 
 /// What one process asks of its node, with those of its children that have ended.
@@ -166,7 +168,13 @@ impl Reporter {
                 stalled: wait.stalled,
             })
         });
-        Report { stats: self.stats(fs), waits: waits.collect(), hot: self.hot(fs), jobs: Vec::new() }
+        Report {
+            stats: self.stats(fs),
+            waits: waits.collect(),
+            hot: self.hot(fs),
+            jobs: Vec::new(),
+            alerts: alerts(),
+        }
     }
 
     fn stats(&self, fs: &Fs) -> Value {
@@ -185,6 +193,7 @@ impl Reporter {
             "lease_seconds": fs.cluster().lease_end().saturating_duration_since(now()).as_secs_f64(),
             "members": view.members.len(),
             "doubted_members": view.members.iter().filter(|member| member.standing.is_silent()).count(),
+            "unsafe_settings": alerts().len(),
             "waiting": waits.len(),
             "longest_wait_seconds": waits.first().map_or(0.0, |wait| wait.waited.as_secs_f64()),
         });

@@ -136,7 +136,7 @@ fn tables(Picture { nodes, gone, users, jobs, hot, waits, .. }: &Picture, job_ro
                 "{:NAME_COLUMNS$} NODE   STATE      CALLS/s    P99 WAITING JRNL RD MB/s WR MB/s PATHS",
                 "NAME"
             ),
-            rows: gone.iter().map(gone_row).chain(nodes.iter().map(node_row)).collect(),
+            rows: gone.iter().map(gone_row).chain(nodes.iter().flat_map(node_rows)).collect(),
         },
         Table {
             title: "Busiest users",
@@ -171,6 +171,14 @@ fn gone_row(Gone { node, name, seconds_ago }: &Gone) -> Row {
         seconds_ago / 60
     );
     Row { text, is_alarming: true }
+}
+
+fn node_rows(node: &Node) -> impl Iterator<Item = Row> {
+    let layout = textwrap::Options::new(COLUMNS).initial_indent("  UNSAFE: ").subsequent_indent("  ");
+    let alerts = node.alerts.iter().flat_map(move |reason| textwrap::wrap(reason, layout.clone()));
+    [node_row(node)]
+        .into_iter()
+        .chain(alerts.map(|text| Row { text: end_of(&text, COLUMNS), is_alarming: true }))
 }
 
 fn node_row(node: &Node) -> Row {
