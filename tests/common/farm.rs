@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use allmend_rig::network::{cut_command, keep_command};
-use allmend_rig::{Cluster, Launcher, clear_mounts, tethered};
+use allmend_rig::{Cluster, Launcher, WRITABLE_MAPPINGS, clear_mounts, tethered};
 
 use super::network::{self, DISK_ADDRESS};
 use super::process::FarmLauncher;
@@ -28,6 +28,8 @@ pub struct Setup {
     pub journal_size: &'static str,
     pub disk_options: Vec<&'static str>,
     pub mount_options: Vec<&'static str>,
+    /// Whether its nodes have `--writable-mappings`. A release from before that option allows them anyway.
+    pub writable_mappings: bool,
     /// Whether all its processes run in a network of their own, whose links can be [cut](Farm::cut).
     pub private_network: bool,
     /// After this long every process is killed, which turns a hung call into a failed one.
@@ -44,10 +46,17 @@ impl Default for Setup {
             journal_size: "16M",
             disk_options: Vec::new(),
             mount_options: Vec::new(),
+            writable_mappings: false,
             private_network: false,
             time_limit: Duration::from_secs(180),
             first_release: None,
         }
+    }
+}
+
+impl Setup {
+    pub fn with_writable_mappings() -> Self {
+        Self { writable_mappings: true, ..Self::default() }
     }
 }
 
@@ -73,6 +82,11 @@ impl Farm {
     /// A fresh volume with nodes `0..nodes` mounted.
     pub fn new(nodes: usize) -> Self {
         Self::with(nodes, Setup::default())
+    }
+
+    /// The same for a test that maps a file through a descriptor that can write.
+    pub fn with_writable_mappings(nodes: usize) -> Self {
+        Self::with(nodes, Setup::with_writable_mappings())
     }
 
     pub fn with(nodes: usize, setup: Setup) -> Self {
@@ -214,6 +228,7 @@ impl Farm {
             if self.setup.private_network {
                 command.args(["--listen", &format!("{}:0", network::address(index))]);
             }
+            command.envs(self.setup.writable_mappings.then_some((WRITABLE_MAPPINGS, "true")));
             adjust(command.args(&self.setup.mount_options));
         });
         let node = Arc::new(Node { process: Process::new(process.unwrap()), mount, failpoints: table });

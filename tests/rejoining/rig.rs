@@ -64,8 +64,16 @@ impl Deref for Rig {
 
 impl Rig {
     pub fn new(options: &[&'static str]) -> Self {
+        Self::with(options, Setup::default())
+    }
+
+    pub fn with_writable_mappings(options: &[&'static str]) -> Self {
+        Self::with(options, Setup::with_writable_mappings())
+    }
+
+    fn with(options: &[&'static str], setup: Setup) -> Self {
         let mount_options = [&["--rejoin"], options].concat();
-        Self(Farm::with(3, Setup { mount_options, private_network: true, ..Setup::default() }))
+        Self(Farm::with(3, Setup { mount_options, private_network: true, ..setup }))
     }
 
     /// One on which a write returns before it is durable, and so can be lost.

@@ -144,6 +144,13 @@ pub struct Args {
     // `journal/decisions/running-a-studio.md`.
     #[arg(long)]
     birth_times: bool,
+    /// Let programs map files shared and writable, as SQLite's WAL mode, LMDB and mold do. Without it they get ENODEV. It
+    /// takes Linux 6.6, and has risks: read known-issues.md first. A running mount keeps its mode through a reload.
+    // It lets those programs run. Off, since the kernel then holds dirty pages, and can lose bytes that are copied into
+    // one. Turn it on for the nodes that run such programs. See `journal/decisions/writable-mappings.md`.
+    #[arg(long, env = "ALLMEND_WRITABLE_MAPPINGS", value_parser = clap::builder::BoolishValueParser::new())]
+    #[arg(overrides_with = "writable_mappings")]
+    writable_mappings: bool,
     /// Let set-user-ID and set-group-ID programs take effect. In /etc/fstab, write allow-suid.
     // It lets such programs run from the volume; there is nothing to measure. Off, since whoever can write the disk
     // could then become root here. Turn it on only if the volume holds such programs, and every node is trusted.
@@ -363,6 +370,7 @@ impl Args {
             Ok(session) => session,
             Err(error) => {
                 fs.unmount().await?;
+                ensure!(error.kind() != ErrorKind::Unsupported, "cannot mount on {dir}: {error}");
                 return Err(error)
                     .with_context(|| format!("cannot mount on {dir}; that takes root (in a container, --cap-add SYS_ADMIN) or the package fuse3"));
             }
@@ -427,6 +435,7 @@ impl Args {
             devices: self.dev,
             no_exec: self.noexec,
             oldest_kernel: self.oldest_kernel,
+            writable_mappings: self.writable_mappings,
         }
     }
 

@@ -80,6 +80,10 @@ pub struct Args {
     // Its gain, and why it is off, are beside the same flag of `allmend mount`.
     #[arg(long)]
     rejoin: bool,
+    /// Mount with --writable-mappings, for SQLite's WAL mode, LMDB and the like.
+    // Its gain, and why it is off, are beside the same flag of `allmend mount`.
+    #[arg(long)]
+    writable_mappings: bool,
     /// More options for every `allmend mount`.
     #[arg(last = true, value_name = "MOUNT OPTIONS")]
     mount_options: Vec<String>,
@@ -160,6 +164,7 @@ impl Farm {
                 command.env(TRUST_LOCAL_USERS, std::env::var_os(TRUST_LOCAL_USERS).unwrap_or("false".into()));
                 command.args(&self.args.mount_options);
                 command.args(self.args.rejoin.then_some("--rejoin"));
+                command.args(self.args.writable_mappings.then_some("--writable-mappings"));
             })?;
             self.nodes.push(Member::new(&self.dir, &name, node)?);
         }

@@ -40,6 +40,26 @@ const DEFAULT_PAGES_LIMIT: u16 = 256;
 /// `UIO_MAXIOV`.
 const SEGMENTS_MAX: u16 = 1024;
 
+/// What a node asks of its kernel.
+#[derive(Clone, Copy, Debug)]
+pub struct Terms {
+    /// Whether to agree to nothing newer than Linux 5.14.
+    pub oldest_kernel: bool,
+    /// Which shared mappings to allow.
+    pub mappings: Mappings,
+}
+
+/// Which shared mappings a mount allows. That is settled for as long as the kernel has the mount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Mappings {
+    /// None through a descriptor that can write, so the kernel never holds a dirty page.
+    ReadOnly,
+    /// Writable ones too. A kernel that cannot give those is refused.
+    Writable,
+    /// Writable ones if the kernel offers them. With an offer [`as_agreed`], that keeps a mount as it is.
+    AsOffered,
+}
+
 /// How the kernel differs from Linux 5.14.
 #[derive(Clone, Copy, Debug)]
 pub struct Features {
@@ -47,7 +67,7 @@ pub struct Features {
     pub asks_for_handles: bool,
     /// Whether a notification can end a dentry's timeout without dropping it.
     pub expires_dentries: bool,
-    /// Whether a descriptor that bypasses the page cache can be mapped shared.
+    /// Whether a descriptor that bypasses the page cache can be mapped shared. Only then can a page become dirty.
     pub maps_direct_files: bool,
     /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
     pub drops_after_write_back: bool,
@@ -63,14 +83,14 @@ pub struct Features {
     pub cuts_writes_at_pages: Option<u16>,
 }
 
-/// Answers the kernel's first request. With `oldest_kernel`, it agrees to nothing newer than Linux 5.14.
-pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io::Result<Features> {
+/// Answers the kernel's first request.
+pub fn handshake(kernel: &dyn Kernel, request: &[u8], terms: Terms) -> io::Result<Features> {
     let request = Request::parse(request).filter(|request| request.opcode() == Some(Opcode::Init));
     let mut request = request.ok_or_else(|| io::Error::other("the kernel did not start the connection"))?;
     let limit = kernel.request_pages_limit().unwrap_or(DEFAULT_PAGES_LIMIT);
     let enough = pages_for_any_write(kernel.page_bytes());
-    let pages = limit.min(if oldest_kernel { DEFAULT_PAGES_LIMIT } else { enough });
-    let (mut answer, features, minor) = agree(&mut request, oldest_kernel, pages)?;
+    let pages = limit.min(if terms.oldest_kernel { DEFAULT_PAGES_LIMIT } else { enough });
+    let (mut answer, features, minor) = agree(&mut request, terms, pages)?;
     if kernel.times_requests_out() {
         // A wait for a lock would end the mount. Zero stands for the machine's default, so there is no asking for none.
         answer.request_timeout_seconds = u16::MAX;
@@ -81,7 +101,7 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
         expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
         drops_after_write_back: minor >= 44,
-        copies_raise_size: minor >= 36 && !oldest_kernel,
+        copies_raise_size: minor >= 36 && !terms.oldest_kernel,
         rereads_from_start: (40..46).contains(&minor),
         keeps_position: minor < 46,
         tells_of_syncs: features & feature::HAS_SYNCFS != 0 || kernel.passes_on_syncs(),
@@ -90,10 +110,10 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], oldest_kernel: bool) -> io
 }
 
 /// The first `request` as if the kernel had offered only what is agreed, for a later release that would want more.
-pub fn as_agreed(request: &[u8], oldest_kernel: bool) -> io::Result<Vec<u8>> {
+pub fn as_agreed(request: &[u8], terms: Terms) -> io::Result<Vec<u8>> {
     let mut request = Request::parse(request).ok_or(io::ErrorKind::InvalidData)?;
     let offer: InitIn = request.peek()?;
-    let (answer, ..) = agree(&mut request, oldest_kernel, 1)?;
+    let (answer, ..) = agree(&mut request, terms, 1)?;
     let offer = InitIn { flags: answer.flags, ..offer };
     Ok([request.header.as_bytes(), offer.as_bytes(), answer.flags_high.as_bytes()].concat())
 }
@@ -104,7 +124,7 @@ pub fn pages_for_any_write(page_bytes: u64) -> u16 {
 }
 
 /// Chooses among the features that the kernel offers.
-pub fn agree(request: &mut Request, oldest_kernel: bool, max_pages: u16) -> io::Result<(InitOut, u64, u32)> {
+pub fn agree(request: &mut Request, terms: Terms, max_pages: u16) -> io::Result<(InitOut, u64, u32)> {
     let offer: InitIn = request.take()?;
     let mut offered = u64::from(offer.flags);
     if offered & feature::INIT_EXT != 0 {
@@ -116,7 +136,15 @@ pub fn agree(request: &mut Request, oldest_kernel: bool, max_pages: u16) -> io::
             "this kernel's FUSE ({version}) is too old; use Linux 5.14 or later"
         )));
     }
-    let features = offered & if oldest_kernel { IN_OLDEST_KERNEL } else { WANTED };
+    let mut features = offered & if terms.oldest_kernel { IN_OLDEST_KERNEL } else { WANTED };
+    match terms.mappings {
+        Mappings::ReadOnly => features &= !feature::DIRECT_IO_ALLOW_MMAP,
+        Mappings::Writable if features & feature::DIRECT_IO_ALLOW_MMAP == 0 => {
+            let advice = "--writable-mappings takes Linux 6.6 or later; leave it out, and keep the files that need it on a local disk";
+            return Err(io::Error::new(io::ErrorKind::Unsupported, advice));
+        }
+        Mappings::Writable | Mappings::AsOffered => {}
+    }
     let answer = InitOut {
         major: abi::MAJOR,
         minor: abi::MINOR,

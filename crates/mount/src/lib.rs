@@ -19,6 +19,8 @@ mod session;
 mod threads;
 mod watchdog;
 
+use allmend_fuse::{Mappings, Terms};
+
 pub use device::waker::main_of_waker;
 pub use mountpoint::audience::single_user_notice;
 pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_for_good, seal_if_empty};
@@ -52,9 +54,22 @@ pub struct Options {
     pub birth_times: bool,
     /// Whether to do without everything that is newer than Linux 5.14, in order to test that.
     pub oldest_kernel: bool,
+    /// Whether files can be mapped shared and writable. A successor goes by the mount that it finds.
+    pub writable_mappings: bool,
 }
 
 impl Options {
+    /// What a new mount asks of its kernel.
+    fn terms(&self) -> Terms {
+        let mappings = if self.writable_mappings { Mappings::Writable } else { Mappings::AsOffered };
+        Terms { oldest_kernel: self.oldest_kernel, mappings }
+    }
+
+    /// The same for a successor. It is shown only what the mount's first node agreed to.
+    fn inherited_terms(&self) -> Terms {
+        Terms { mappings: Mappings::AsOffered, ..self.terms() }
+    }
+
     /// The flags among those that are on which hold for as long as the kernel has the mount.
     fn fixed(&self) -> Vec<String> {
         let flags = [

@@ -82,14 +82,15 @@ impl Session {
         let _patience = fs.cluster().ask_for_patience().await;
         let procfs = Procfs::open(path)?;
         threads::reserve()?;
-        let kind = spawn_blocking(probe).await??;
+        let terms = options.terms();
+        let kind = spawn_blocking(move || probe(terms)).await??;
         let kind = if options.oldest_kernel { Kind::Plain } else { kind };
         // On another thread, since emptying a dead mount's caches can outlast a lease.
         let (path, settings) = (path.to_owned(), options.clone());
         let (mountpoint, fd) = spawn_blocking(move || Mountpoint::attach(&path, &settings, kind)).await??;
         let device = Rc::new(Device::new(fd, procfs, &mountpoint)?);
         let first_request = device.receive().await?.unwrap_or_default();
-        let features = handshake(&*device, &first_request, options.oldest_kernel)?;
+        let features = handshake(&*device, &first_request, terms)?;
         let mut unanswered = Vec::new();
         let gate = Gate::put_on(mountpoint.path(), &device, &mut unanswered).await.inspect_err(|error| {
             tracing::info!(
@@ -117,9 +118,6 @@ impl Session {
                  /sys/fs/fuse/connections"
             );
         });
-        if !features.maps_direct_files {
-            tracing::warn!("files cannot be mapped shared on this mount (ENODEV): that takes Linux 6.6");
-        }
         if let Err(error) = mountpoint.set_readahead(READAHEAD_BYTES) {
             tracing::debug!("read-ahead stays at the kernel's default: {error}");
         }
@@ -150,6 +148,12 @@ impl Session {
         heir.keep_ends().await?;
         let held = heir.held_requests();
         let Heir { device, mountpoint, gate, features, first_request, root, tables, began, .. } = heir;
+        if features.maps_direct_files != options.writable_mappings {
+            let how = if features.maps_direct_files { "with" } else { "without" };
+            tracing::warn!(
+                "the mount goes on {how} --writable-mappings, as it began; only an unmount changes that"
+            );
+        }
         let (connection, relief) = (mountpoint.connection(), Some(link.relief()));
         let watchdog =
             Watchdog::start(connection, device.as_fd(), &device.board, gate, fs.cluster(), options, relief)?;

@@ -10,13 +10,13 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 
-use allmend_fuse::agree;
 use allmend_fuse::protocol::abi::{
     self, Attr, NodeId, Opcode, OpenIn, OpenOut, REQUEST_BYTES_MAX, TransferIn, opened,
 };
 use allmend_fuse::protocol::notification::Notification;
 use allmend_fuse::protocol::reply::{Entry, Reply, Timeout};
 use allmend_fuse::protocol::request::Request;
+use allmend_fuse::{Terms, agree};
 use bytes::Bytes;
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, openat, statx};
 use rustix::io::{Errno, pread};
@@ -51,9 +51,9 @@ const HABITS: [&str; 5] = [
     "leave the cached page alone in such a store",
 ];
 
-/// Fails, with the reason, on a kernel that would give wrong answers. It blocks for some milliseconds.
+/// Fails, with the reason, on a kernel that would give wrong answers or cannot meet the `terms`. It blocks for some milliseconds.
 /// Returns the kind of mount that root needs here, in order to hear of `sync`.
-pub fn probe() -> io::Result<Kind> {
+pub fn probe(terms: Terms) -> io::Result<Kind> {
     let (device, root) = mount_nowhere()?;
     // SAFETY: the child makes only async-signal-safe calls and never returns.
     let child = match unsafe { libc::fork() } {
@@ -63,7 +63,7 @@ pub fn probe() -> io::Result<Kind> {
     };
     // The mount now ends with the child.
     drop(root);
-    let served = serve(&device);
+    let served = serve(&device, terms);
     drop(device);
     let status = rustix::io::retry_on_intr(|| waitpid(child, WaitOptions::empty()))?;
     let kind = served?;
@@ -114,7 +114,7 @@ fn try_habits(root: BorrowedFd<'_>) -> Result<i32, Errno> {
 }
 
 /// Answers the child until its mount has gone.
-fn serve(device: &OwnedFd) -> io::Result<Kind> {
+fn serve(device: &OwnedFd, terms: Terms) -> io::Result<Kind> {
     let mut kind = Kind::Plain;
     let attr = |size| Attr { ino: FILE.0, size, mode: libc::S_IFREG | 0o666, nlink: 1, ..Default::default() };
     let (mut buffer, mut getattrs, mut finds) = (vec![0; REQUEST_BYTES_MAX], 0, 0);
@@ -126,7 +126,7 @@ fn serve(device: &OwnedFd) -> io::Result<Kind> {
         };
         let reply = match request.opcode() {
             Some(Opcode::Init) => {
-                let (mut answer, features, minor) = agree(&mut request, false, 1)?;
+                let (mut answer, features, minor) = agree(&mut request, terms, 1)?;
                 if minor >= MINOR_SYNCING_BLOCK_MOUNTS && features & abi::feature::HAS_SYNCFS == 0 {
                     kind = Kind::Block;
                 }

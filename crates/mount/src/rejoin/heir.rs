@@ -85,14 +85,15 @@ impl Heir {
         header.set(Field::EndsStay, 0);
         threads::reserve()?;
         // Before it joins: a fork stops every thread, and a member keeps locks for others.
-        threads::spawn_blocking(probe).await??;
+        let terms = options.inherited_terms();
+        threads::spawn_blocking(move || probe(terms)).await??;
         let mountpoint = Mountpoint::inherit(&mounted.attachment, options);
         let mut descriptors = link.descriptors.take();
         let file = descriptors.next().ok_or(io::ErrorKind::NotFound)?;
         let device = Rc::new(Device::new(file, Procfs::open_again(), &mountpoint)?);
         let heir = Self {
             // The kernel has had its answer, and takes no notice of this one.
-            features: handshake(&*device, &mounted.first_request, options.oldest_kernel)?,
+            features: handshake(&*device, &mounted.first_request, terms)?,
             device,
             mountpoint,
             gate: descriptors.next().map(|group| Gate(group.into())),

@@ -188,7 +188,7 @@ impl Link {
     ) -> io::Result<()> {
         let mounted = Mounted {
             attachment: mountpoint.attachment(),
-            first_request: allmend_fuse::as_agreed(first_request, options.oldest_kernel)?,
+            first_request: allmend_fuse::as_agreed(first_request, options.terms())?,
             volume: adapter.fs().cluster().superblock().volume.0,
             root: zerocopy::transmute!(options.root.unwrap_or(adapter.fs().root())),
             pid_namespace: pid_namespace()?,

@@ -13,7 +13,8 @@ use allmend_env::sim::Host;
 use allmend_env::{self as env, Task, sleep};
 use allmend_fs::{FileId, Fs};
 use allmend_fuse::{
-    Adapter, Features, Generations, Holding, NodeId, Notification, Posted, Reply, Rights, Walk, Walker,
+    Adapter, Features, Generations, Holding, Mappings, NodeId, Notification, Posted, Reply, Rights, Terms,
+    Walk, Walker,
 };
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
 use allmend_kernel_model::{Device, Kernel, Process, Release};
@@ -92,7 +93,8 @@ impl Machine {
     pub fn adapt(self: &Rc<Self>, fs: &Rc<Fs>, earlier: Option<Features>) -> (Rc<Adapter>, Features) {
         let features = earlier.unwrap_or_else(|| {
             let init = self.device.try_read().expect("the kernel starts the connection");
-            allmend_fuse::handshake(&**self, &init, false).expect("the kernel is new enough")
+            let terms = Terms { oldest_kernel: false, mappings: Mappings::AsOffered };
+            allmend_fuse::handshake(&**self, &init, terms).expect("the kernel is new enough")
         });
         let adapter = Adapter::new(fs.clone(), self.clone(), features);
         self.adapter.get_or_init(|| Rc::downgrade(&adapter));
