@@ -74,7 +74,7 @@ fn a_mapping_sees_writes_without_any_call() {
 
 #[test]
 fn dirty_mapped_pages_survive_their_lock_being_taken() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     {
         fs::write(farm.path(0, "file"), [0; 2 * 4096]).unwrap();
         let mapping = Mapping::new(&read_write(&farm.path(0, "file")), 2 * 4096, true);

@@ -25,7 +25,7 @@ fn expect_end(job: Process) {
 }
 
 fn farm_with_locks(nodes: usize) -> Farm {
-    let farm = Farm::new(nodes);
+    let farm = Farm::with_writable_mappings(nodes);
     farm.shell("head -c 12288 /dev/zero > 0/locks; ln 0/locks 0/alias");
     let script = "shared = ctypes.create_string_buffer(64); c.pthread_mutexattr_setpshared(shared, 1)
 c.pthread_mutex_init(mutex, shared); c.sem_init(semaphore, 1, 0)";

@@ -8,7 +8,6 @@ use std::process::Command;
 use std::time::Duration;
 
 use crate::common::{Farm, Mapping, Process, Setup, Signal, wait_until};
-use allmend_torture::calls::Way;
 use rustix::fs::{CWD, FlockOperation, Mode, OFlags, fcntl_lock, openat};
 use rustix::io::Errno;
 use rustix::mount::{OpenTreeFlags, UnmountFlags, open_tree};
@@ -32,7 +31,10 @@ fn close(file: File) -> Result<(), Errno> {
 #[test]
 fn a_page_that_finds_the_volume_full_is_reported_to_its_mapper_whoever_closes_first() {
     const PAGES: usize = 256;
-    let farm = Farm::with(2, Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::default() });
+    let farm = Farm::with(
+        2,
+        Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::with_writable_mappings() },
+    );
     let path = farm.path(0, "sparse");
     File::create(&path).unwrap().set_len((2 * PAGES * PAGE) as u64).unwrap();
     let (mapper, bystander) = (read_write(&path), read_write(&path));
@@ -68,7 +70,7 @@ fn a_page_that_finds_the_volume_full_is_reported_to_its_mapper_whoever_closes_fi
 #[test]
 fn a_node_that_is_told_to_leave_first_writes_back_dirty_pages() {
     const PAGES: usize = 300;
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "file"), vec![0; PAGES * PAGE]).unwrap();
     let mapping = Mapping::new(&read_write(&farm.path(0, "file")), PAGES * PAGE, true);
     (0..PAGES).for_each(|page| mapping.set(page * PAGE, 7));
@@ -79,21 +81,8 @@ fn a_node_that_is_told_to_leave_first_writes_back_dirty_pages() {
 }
 
 #[test]
-fn a_kernel_that_cannot_keep_a_shared_mapping_true_refuses_it_and_the_node_says_why() {
-    let farm = Farm::with(1, Setup { mount_options: vec!["--oldest-kernel"], ..Setup::default() });
-    farm.node(0).wait_for_log("cannot be mapped shared");
-    fs::write(farm.path(0, "file"), [0; PAGE]).unwrap();
-    let file = read_write(&farm.path(0, "file"));
-    assert_eq!(Way::Mapping.read_page(&file, 0, &file), Err(Errno::NODEV));
-    // A program is mapped privately.
-    farm.shell("cp /bin/true 0/true; 0/true");
-    drop(file);
-    farm.finish();
-}
-
-#[test]
 fn a_page_on_its_way_does_not_undo_another_nodes_truncate() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let node = farm.node(0);
     fs::write(node.path("file"), [0; 2 * PAGE]).unwrap();
     let mapping = Mapping::new(&read_write(&node.path("file")), 2 * PAGE, true);
@@ -129,7 +118,7 @@ memory = libc.mmap(None, size, 3, 1, fd, 0)";
 
 #[test]
 fn a_store_whose_fault_is_answered_as_the_node_leaves_is_kept_or_fails() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let node = farm.node(0);
     fs::write(node.path("file"), "old").unwrap();
     let root = File::open(node.root()).unwrap();
@@ -149,7 +138,7 @@ fn a_store_whose_fault_is_answered_as_the_node_leaves_is_kept_or_fails() {
 
 #[test]
 fn a_forced_unmount_that_may_have_lost_stores_is_no_clean_leave() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     fs::write(node.path("file"), "old").unwrap();
     let mapping = Mapping::new(&read_write(&node.path("file")), 3, true);
@@ -164,7 +153,7 @@ fn a_forced_unmount_that_may_have_lost_stores_is_no_clean_leave() {
 #[test]
 fn nor_is_a_forced_unmount_under_a_paused_node() {
     for _ in 0..6 {
-        let farm = Farm::new(1);
+        let farm = Farm::with_writable_mappings(1);
         let node = farm.node(0);
         fs::write(node.path("file"), "old").unwrap();
         let mapping = Mapping::new(&read_write(&node.path("file")), 3, true);
@@ -181,7 +170,10 @@ fn nor_is_a_forced_unmount_under_a_paused_node() {
 
 /// Two nodes, a sparse file of a mebibyte that is called `sparse`, and no space.
 fn full_farm() -> Farm {
-    let farm = Farm::with(2, Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::default() });
+    let farm = Farm::with(
+        2,
+        Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::with_writable_mappings() },
+    );
     File::create(farm.path(0, "sparse")).unwrap().set_len(1 << 20).unwrap();
     let (ballast, mut end) = (File::create(farm.path(0, "ballast")).unwrap(), 0);
     for piece in [vec![1; 256 * PAGE], vec![1; PAGE]] {
@@ -225,7 +217,7 @@ fcntl.lockf(fd, fcntl.LOCK_EX); ctypes.memset(memory, 7, size); os._exit(0)";
 
 #[test]
 fn a_store_becomes_durable_by_itself() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let node = farm.node(0);
     fs::write(node.path("file"), "old").unwrap();
     let mapping = Mapping::new(&read_write(&node.path("file")), 3, true);
@@ -246,7 +238,7 @@ fn a_store_becomes_durable_by_itself() {
 /// Otherwise an `umount` just after the last `munmap` could meet the node's own call.
 #[test]
 fn a_node_that_saves_stores_never_keeps_its_mount_busy_and_leaves_when_it_is_unmounted() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     fs::write(node.path("file"), "old").unwrap();
     // The mapping goes through a mount of its own, so that only the node can be using the first.
@@ -276,7 +268,7 @@ fn a_node_that_saves_stores_never_keeps_its_mount_busy_and_leaves_when_it_is_unm
 
 #[test]
 fn an_fsync_of_any_directory_makes_stores_durable() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let node = farm.node(0);
     fs::write(node.path("file"), "old").unwrap();
     let (mapping, root) =
@@ -308,7 +300,7 @@ fn nor_do_punches_and_sendfiles() {
 
 fn punch_two_files_and(look: impl Fn(&File, &Mapping, usize) + Sync) {
     const BYTES: usize = 7 * PAGE;
-    let (farm, names) = (Farm::new(2), ["left", "right"]);
+    let (farm, names) = (Farm::with_writable_mappings(2), ["left", "right"]);
     names.iter().for_each(|name| fs::write(farm.path(0, name), [b'x'; BYTES]).unwrap());
     let began = std::time::Instant::now();
     let longest = crate::common::in_parallel(6, |job| {

@@ -9,6 +9,7 @@ mod futexes;
 mod gates;
 mod linking;
 mod mapping;
+mod mapping_modes;
 mod moving;
 mod names;
 mod publishing;

@@ -128,7 +128,7 @@ fn responders_stop_with_the_lease_though_the_event_loop_stands_still() {
 
 #[test]
 fn no_responder_answers_while_a_reads_buffer_could_be_a_mapping_of_the_mount() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "mapped"), [0; 4096]).unwrap();
     Crowd::during(&farm, |crowd| {
         crowd.await_responders();

@@ -26,20 +26,20 @@ fn expect_pages_to_go(farm: &Farm, fate: impl FnOnce(), sequel: impl FnOnce([&Ma
 
 #[test]
 fn a_killed_node_leaves_no_pages() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     expect_pages_to_go(&farm, || farm.node(0).kill(), |_| {});
 }
 
 #[test]
 fn a_node_that_has_left_leaves_no_pages() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     expect_pages_to_go(&farm, || farm.node(0).leave(), |_| {});
     farm.finish();
 }
 
 #[test]
 fn a_paused_node_loses_its_pages_and_fills_them_again() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let resume = |mappings: [&Mapping; 2]| {
         farm.node(0).resume();
         assert_eq!(mappings.map(|mapping| mapping.get(0)), [b'o'; 2]);
@@ -50,7 +50,7 @@ fn a_paused_node_loses_its_pages_and_fills_them_again() {
 
 #[test]
 fn a_node_without_its_disk_loses_its_pages_and_fills_them_again() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let disk = Control::new(farm.dir().join("disk"));
     let resume = |mappings: [&Mapping; 2]| {
         disk.stall(Duration::ZERO).unwrap();
@@ -67,7 +67,7 @@ fn delay_disk(farm: &Farm, microseconds: u32) {
 
 #[test]
 fn on_a_slow_disk_pages_are_filled_again_under_a_longer_lease() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let fault = |mappings: [&Mapping; 2]| {
         // A page that was filled without a lease would go at the next heartbeat.
         wait_until("a page to stay", || {
@@ -98,7 +98,10 @@ fn clear_features(farm: &Farm) {
 /// The others could pass over it at any moment, and change the file under its page.
 #[test]
 fn a_node_that_cannot_lengthen_its_lease_fills_no_page_however_long_the_disk_is_slow() {
-    let farm = Farm::with(0, Setup { mount_options: vec!["--fence-after", "300ms"], ..Setup::default() });
+    let farm = Farm::with(
+        0,
+        Setup { mount_options: vec!["--fence-after", "300ms"], ..Setup::with_writable_mappings() },
+    );
     clear_features(&farm);
     let node = farm.mount(0);
     let fault = |mappings: [&Mapping; 2]| {
@@ -235,7 +238,7 @@ fn a_paused_node_loses_the_pages_that_lie_behind_and_between_unanswered_reads() 
 
 #[test]
 fn a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one_and_keeps_the_store() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let (node, disk) = (farm.node(0), Control::new(farm.dir().join("disk")));
     let file = File::options().read(true).write(true).create_new(true).open(node.path("file")).unwrap();
     file.set_len(2 * FAR as u64).unwrap();
@@ -256,7 +259,7 @@ fn a_node_without_its_disk_loses_the_pages_that_lie_behind_a_dirty_one_and_keeps
 #[test]
 fn a_paused_node_loses_a_page_that_lies_among_thousands_of_dirty_ones() {
     known_race("pages-stay-behind-a-busy-one", "the page is still there", || {
-        let (farm, page) = (Farm::new(1), rustix::param::page_size());
+        let (farm, page) = (Farm::with_writable_mappings(1), rustix::param::page_size());
         let node = farm.node(0);
         let file = File::options().read(true).write(true).create_new(true).open(node.path("file")).unwrap();
         file.set_len(2000 * page as u64).unwrap();

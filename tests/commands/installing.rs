@@ -377,7 +377,7 @@ fn a_node_that_can_start_no_more_threads_goes_on_serving() {
     with_remounts(
         r#"start $mount own; chmod 777 own; kill $node; wait $node
         mount="setpriv --reuid nobody --regid nogroup --clear-groups $mount"; install -d -o nobody other
-        start $mount other; start $mount own
+        start $mount other; start $mount own --writable-mappings
         user prlimit --pid $node --nproc=1
         user timeout -s KILL 60 python3 -c 'import mmap, os
 fd = os.open("own/file", os.O_CREAT | os.O_RDWR); os.write(fd, b"old bytes")
@@ -395,7 +395,7 @@ fn save_a_users_stores(setup: &str) {
     with_remounts(&format!(
         r#"{setup}
         start $mount own; chmod 777 own; kill $node; wait $node
-        start setpriv --reuid nobody --regid nogroup --clear-groups $mount own
+        start setpriv --reuid nobody --regid nogroup --clear-groups $mount own --writable-mappings
         mkdir second; mount --bind own second
         python3 -c 'import ctypes, mmap, os, sys, time
 (stored, has_stored), (looked, has_looked) = os.pipe(), os.pipe()

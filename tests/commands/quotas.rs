@@ -177,7 +177,7 @@ fn writers_stop_at_the_limit_although_one_is_killed() {
 
 #[test]
 fn a_mapping_of_a_sparse_file_is_stopped_near_the_limit_and_loses_no_store() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let job = "
 import mmap, os, signal, sys
 fd = os.open('0/show/grid', os.O_RDWR | os.O_CREAT)
@@ -231,7 +231,7 @@ for turn in range(20):
 
 #[test]
 fn a_mapping_that_loads_all_its_holes_first_is_stopped_too() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let job = "
 import mmap, os, signal
 fd = os.open('0/show/grid', os.O_RDWR | os.O_CREAT)
@@ -251,7 +251,7 @@ assert os.wait()[1] & 127 == signal.SIGBUS
 
 /// Runs `rest` once stores through `grid` have overdrawn a tree. `reader` is a read-only descriptor of the same sparse file.
 fn beside_an_overdrawn_mapping(rest: &str) {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let job = "
 import mmap, os
 fd = os.open('0/show/grid', os.O_RDWR | os.O_CREAT)
@@ -290,7 +290,7 @@ assert not any(mmap.mmap(os.open('0/show/other', os.O_RDONLY), 0, prot=mmap.PROT
 
 #[test]
 fn a_removed_mapping_makes_room_beside_a_job_that_keeps_storing() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let job = "
 import mmap, os, time
 def mapped(path, mib):

@@ -24,13 +24,28 @@ fn verdict_of(flags: &[&str]) -> String {
 
 #[test]
 fn a_run_with_rejoining_brings_work_back_from_the_trash_under_a_quota() {
-    let verdict = verdict_of(&["--rejoin", "--quotas", "--trash"]);
+    let verdict = verdict_of(&["--rejoin", "--quotas", "--trash", "--writable-mappings=even"]);
     assert!(verdict.contains("came back from the trash"), "{verdict}");
 }
 
 #[test]
 fn the_promises_hold_through_a_kill_a_pause_a_partition_and_a_disk_crash() {
     torture(&["--faults", "kill,pause,partition,disk-crash"]);
+}
+
+#[test]
+fn so_they_do_with_writable_mappings() {
+    torture(&["--writable-mappings", "--faults", "kill,pause,partition,disk-crash"]);
+}
+
+#[test]
+fn no_race_with_a_store_is_lost_through_a_kill_a_cut_link_and_a_fence() {
+    torture(&["--writable-mappings", "--races", "--faults", "kill,link,fence"]);
+}
+
+#[test]
+fn no_job_that_stores_to_a_mapping_is_misled_by_rejoining() {
+    verdict_of(&["--rejoin", "--writable-mappings"]);
 }
 
 /// The kill comes just behind the cut, where bystanders cannot be judged, so the run must add another.
@@ -41,11 +56,11 @@ fn the_fine_print_holds_and_no_race_is_lost_through_a_kill_a_cut_link_and_a_fenc
 
 #[test]
 fn the_promises_hold_through_a_failover_and_through_deaths_during_one() {
-    torture(&["--controllers", "2", "--faults", "failover,deadly-failover"]);
+    torture(&["--controllers", "2", "--faults", "failover,deadly-failover", "--writable-mappings=even"]);
 }
 
 /// Without faults it would be over in two seconds, which is too short to draw each of the 23 scripts.
 #[test]
 fn a_run_goes_on_until_each_of_its_checks_has_had_a_turn() {
-    torture(&["--fine-print", "--corners", "--races", "--faults"]);
+    torture(&["--fine-print", "--corners", "--races", "--writable-mappings=even", "--faults"]);
 }

@@ -30,7 +30,7 @@ fn a_paused_node_holds_up_no_lazy_unmount_and_leaves_cleanly_when_it_wakes() {
 
 /// Has the node itself `let_go` last, and kills it with its watchdog in that wait, as the end of a container would.
 fn kill_in_the_last_unmount(let_go: impl FnOnce(&Node)) {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     let root = statx(CWD, node.root(), AtFlags::empty(), StatxFlags::empty()).unwrap();
     if root.stx_dev_major == 0 {

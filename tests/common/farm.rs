@@ -28,7 +28,7 @@ pub struct Setup {
     pub journal_size: &'static str,
     pub disk_options: Vec<&'static str>,
     pub mount_options: Vec<&'static str>,
-    /// Whether its nodes have `--writable-mappings`. A release from before that option allows them anyway.
+    /// Whether its nodes have `--writable-mappings`, but for those with `--oldest-kernel`, which cannot.
     pub writable_mappings: bool,
     /// Whether all its processes run in a network of their own, whose links can be [cut](Farm::cut).
     pub private_network: bool,
@@ -230,6 +230,9 @@ impl Farm {
             }
             command.envs(self.setup.writable_mappings.then_some((WRITABLE_MAPPINGS, "true")));
             adjust(command.args(&self.setup.mount_options));
+            if command.get_args().any(|it| it == "--oldest-kernel") {
+                command.env_remove(WRITABLE_MAPPINGS);
+            }
         });
         let node = Arc::new(Node { process: Process::new(process.unwrap()), mount, failpoints: table });
         self.nodes.lock().unwrap().push((index, node.clone()));

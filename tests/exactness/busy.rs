@@ -36,7 +36,7 @@ fn go(farm: &Farm) {
 
 /// On a small volume the writers would wait for space.
 fn roomy_farm() -> Farm {
-    Farm::with(2, Setup { size: "200T", journal_size: "256M", ..Setup::default() })
+    Farm::with(2, Setup { size: "200T", journal_size: "256M", ..Setup::with_writable_mappings() })
 }
 
 /// Runs `script`, whose second part has 240 writers on node 0 beside it. Together they fit into its buffers, so none waits for
@@ -92,7 +92,7 @@ fn a_time_that_is_set_on_a_busy_node_is_not_moved_by_an_earlier_store() {
 /// A close that waits for a write-back stops the kernel's flusher (`inode_sleep_on_writeback`).
 #[test]
 fn a_time_is_set_and_a_lock_given_up_while_a_close_of_another_file_is_held_up() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     let job = start(
         &farm,

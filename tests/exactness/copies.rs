@@ -30,7 +30,7 @@ fn read_during_a_copy(reader: usize, slowed: &str) -> (bool, bool) {
 /// Does `meanwhile` in the middle of a copy, each of whose fills is `slowed` until then. It is given a descriptor of the
 /// file on the node `reader`. Returns whether the sync succeeds, and whether the copy is kept.
 fn during_a_copy(reader: usize, slowed: &str, meanwhile: impl FnOnce(&Farm, &File)) -> (bool, bool) {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let ((file, mapping), watched) = (map(&farm, LEN), File::open(farm.path(reader, "file")).unwrap());
     mapping.forbid_read_ahead();
     farm.node(0).set_failpoints(&format!("fuse.read.begin {slowed}"));
@@ -73,7 +73,7 @@ sys.exit(copy(os.getpid(), segment(source), one, segment(to), one, ctypes.c_long
 /// A thread that is stopped as its call returns still shows that call in `/proc`.
 #[test]
 fn a_reader_who_is_stopped_after_a_copy_fails_nobodys_sync() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let (file, mapping) = map(&farm, PAGE);
     let mut command = Command::new("python3");
     command.args(["-c", COPIER]).arg(farm.path(0, "file"));
@@ -93,7 +93,7 @@ fn a_reader_who_is_stopped_after_a_copy_fails_nobodys_sync() {
 
 #[test]
 fn a_long_copy_out_of_a_mapping_fails_no_sync() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let ((file, mapping), memory) = (map(&farm, LEN), tempfile::tempfile().unwrap());
     memory.set_len(LEN as u64).unwrap();
     mapping.forbid_read_ahead();
@@ -115,7 +115,7 @@ fn a_long_copy_out_of_a_mapping_fails_no_sync() {
 #[test]
 fn a_copy_that_finds_all_its_pages_present_is_kept() {
     const LEN: usize = 1024 * PAGE;
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let ((file, mapping), watched) = (map(&farm, LEN), File::open(farm.path(1, "file")).unwrap());
     let step = |_| {
         watched.read_exact_at(&mut [0], 0).unwrap();

@@ -52,7 +52,7 @@ fn a_copy_sends_no_bytes_through_the_kernel_and_shows_at_once_on_every_node() {
 
 #[test]
 fn a_copy_has_the_stores_to_its_source_and_replaces_what_a_mapping_of_its_target_shows() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     for name in ["source", "copy"] {
         fs::write(farm.path(0, name), [1; 2 * PAGE]).unwrap();
     }
@@ -71,7 +71,7 @@ fn a_copy_has_the_stores_to_its_source_and_replaces_what_a_mapping_of_its_target
 
 #[test]
 fn a_store_beside_a_copy_is_kept_though_its_mapping_was_made_while_the_copy_ran() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     fs::write(farm.path(0, "source"), [2; 100]).unwrap();
     fs::write(farm.path(0, "copy"), [1; PAGE]).unwrap();
     let source = File::open(farm.path(0, "source")).unwrap();

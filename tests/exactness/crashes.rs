@@ -7,8 +7,7 @@ use super::rig::{PAGE, read_write};
 use crate::common::{Farm, Mapping};
 
 /// Node 0 sets byte `PAGE` of a file to 7, and is killed while it still holds what `change` returns.
-fn survives<T>(change: impl Fn(&Farm) -> T) {
-    let farm = Farm::new(3);
+fn survives<T>(farm: Farm, change: impl Fn(&Farm) -> T) {
     File::create(farm.path(0, "file")).unwrap().set_len(2 * PAGE as u64).unwrap();
     let _held = change(&farm);
     farm.node(0).kill();
@@ -25,7 +24,7 @@ fn store(farm: &Farm) -> (File, Mapping) {
 
 #[test]
 fn a_synchronous_write_survives_its_node() {
-    survives(|farm| {
+    survives(Farm::new(3), |farm| {
         let file = File::options().write(true).custom_flags(libc::O_SYNC).open(farm.path(0, "file")).unwrap();
         file.write_all_at(&[7], PAGE as u64).unwrap();
         file
@@ -34,7 +33,7 @@ fn a_synchronous_write_survives_its_node() {
 
 #[test]
 fn a_store_survives_its_node_after_msync() {
-    survives(|farm| {
+    survives(Farm::with_writable_mappings(3), |farm| {
         let held = store(farm);
         held.1.sync();
         held
@@ -43,13 +42,13 @@ fn a_store_survives_its_node_after_msync() {
 
 #[test]
 fn a_store_survives_its_node_after_close() {
-    survives(|farm| store(farm).1);
+    survives(Farm::with_writable_mappings(3), |farm| store(farm).1);
 }
 
 #[test]
 fn a_store_survives_its_node_after_fsync_through_another_name_or_on_another_node() {
     for node in [0, 1] {
-        survives(|farm| {
+        survives(Farm::with_writable_mappings(3), |farm| {
             fs::hard_link(farm.path(0, "file"), farm.path(0, "link")).unwrap();
             let (other, held) = (File::open(farm.path(node, "link")).unwrap(), store(farm));
             other.sync_all().unwrap();
@@ -60,7 +59,7 @@ fn a_store_survives_its_node_after_fsync_through_another_name_or_on_another_node
 
 #[test]
 fn a_store_that_another_node_has_read_survives_its_node() {
-    survives(|farm| {
+    survives(Farm::with_writable_mappings(3), |farm| {
         let held = store(farm);
         assert_eq!(fs::read(farm.path(1, "file")).unwrap()[PAGE], 7);
         held

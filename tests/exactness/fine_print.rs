@@ -56,7 +56,10 @@ fn sigint_leaves_cleanly_with_what_was_not_closed() {
 #[test]
 fn a_node_that_finds_no_space_for_its_dirty_pages_as_it_leaves_exits_with_1() {
     const PAGES: usize = 256;
-    let farm = Farm::with(1, Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::default() });
+    let farm = Farm::with(
+        1,
+        Setup { size: "256M", slots: 2, journal_size: "4M", ..Setup::with_writable_mappings() },
+    );
     let sparse = File::create_new(farm.path(0, "sparse")).unwrap();
     sparse.set_len((PAGES * PAGE) as u64).unwrap();
     let mapping = Mapping::new(&sparse, PAGES * PAGE, true);

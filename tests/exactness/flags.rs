@@ -57,7 +57,7 @@ fn a_directory_that_many_nodes_have_been_changing_is_protected_at_once() {
 
 #[test]
 fn descriptors_that_were_open_before_are_bound_too_and_lose_nothing_that_they_had_written() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     for (setter, name) in [(0, "here"), (1, "there")] {
         let mut file = File::create(farm.path(0, name)).unwrap();
         file.write_all(b"before").unwrap();
@@ -101,7 +101,7 @@ fn an_owner_may_set_only_the_flags_that_protect_nothing_and_unknown_ones_are_ref
 
 #[test]
 fn a_store_that_a_flag_forbids_leaves_the_times_alone() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     farm.shell("head -c 9000 /dev/zero >0/master; touch -d @1000 0/master");
     let file = std::fs::File::options().read(true).write(true).open(farm.path(0, "master")).unwrap();
     farm.shell("chattr +i 1/master");

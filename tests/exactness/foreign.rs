@@ -60,7 +60,7 @@ fn read_into_mapping(farm: &Farm) -> (bool, Vec<u8>) {
 
 #[test]
 fn a_32_bit_programs_read_into_a_mapping_is_kept() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     for (call, byte) in [("READ", 1), ("READV", 1), ("PREAD", 2), ("PREADV", 2)] {
         if build(&farm, 32, call) {
             assert!(read_into_mapping(&farm) == (true, vec![byte; PAGE]), "{call} was lost");
@@ -71,7 +71,7 @@ fn a_32_bit_programs_read_into_a_mapping_is_kept() {
 
 #[test]
 fn a_64_bit_programs_32_bit_read_into_a_mapping_is_not_lost_quietly() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     if build(&farm, 64, "READ") {
         let (has_succeeded, found) = read_into_mapping(&farm);
         assert!(!has_succeeded || found == [1; PAGE], "the read was lost");

@@ -15,7 +15,7 @@ use crate::common::{Farm, Mapping, wait_until};
 
 /// The outcome of a wait during which its own descriptor or a copy is closed, and whether the file is locked afterwards.
 fn wait_beside_a_close(kind: Kind, closes_its_own: bool) -> (Result<(), Errno>, bool) {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.spawn(1, |command| confine(kind, command));
     node.wait_until_mounted();
     fs::write(farm.path(0, "file"), []).unwrap();

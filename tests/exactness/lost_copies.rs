@@ -11,7 +11,7 @@ use crate::common::{Farm, Mapping};
 #[test]
 fn stores_to_more_pages_than_a_node_keeps_fail_no_sync() {
     const LEN: usize = 48 << 20;
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     File::create(farm.path(0, "file")).unwrap().set_len(LEN as u64).unwrap();
     let mapping = Mapping::new(&read_write(&farm.path(0, "file")), LEN, true);
     for round in 1..=2 {
@@ -24,7 +24,7 @@ fn stores_to_more_pages_than_a_node_keeps_fail_no_sync() {
 
 #[test]
 fn stores_beside_every_kind_of_drop_fail_no_sync() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "file"), [0; 4 * PAGE]).unwrap();
     let file = read_write(&farm.path(0, "file"));
     let mapping = Mapping::new(&file, 4 * PAGE, true);
@@ -50,7 +50,7 @@ fn stores_beside_every_kind_of_drop_fail_no_sync() {
 #[test]
 fn a_readers_close_costs_no_look_at_the_pages_that_were_stored_to() {
     const LEN: usize = 32 << 20;
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     File::create(farm.path(0, "file")).unwrap().set_len(LEN as u64).unwrap();
     let mapping = Mapping::new(&read_write(&farm.path(0, "file")), LEN, true);
     (0..LEN).step_by(PAGE).for_each(|offset| mapping.set(offset, 1));
@@ -80,7 +80,7 @@ for spare in 0, 100:
     mapping[0] = 1
     mapping.flush()
     assert fcntl.fcntl(file, fcntl.F_GETLEASE) == fcntl.F_WRLCK";
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     farm.shell(&format!("python3 -c \"{script}\""));
     farm.finish();
 }

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use allmend_torture::calls::{Way, has_readable_io_uring, read_by_a_busy_io_uring};
 
 use super::rig::{PAGE, Rig, beside, judge_mapped, read_write, tries};
-use crate::common::{Farm, Mapping, in_parallel, wait_until};
+use crate::common::{Farm, Mapping, Setup, in_parallel, wait_until};
 
 /// A node, and which of the file's names is used there.
 type Place = (usize, &'static str);
@@ -244,7 +244,7 @@ fn a_read_straight_into_a_mapping_is_kept_while_another_node_reads_the_mapped_fi
 /// A truncate holds up the write-back of its own inode's pages, which must not land after a cut through another.
 #[test]
 fn bytes_that_were_cut_off_stay_away_when_the_file_is_extended_through_another_name() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     fs::write(node.path("file"), [1; PAGE]).unwrap();
     fs::hard_link(node.path("file"), node.path("link")).unwrap();
@@ -283,7 +283,7 @@ fn truncates_that_overlap_do_not_stall_a_mapping() {
 fn overlap_truncates() {
     const LEAST: usize = 17 * PAGE - 1000;
     for places in [&[FIRST, OTHER_NAME][..], &[FIRST, OTHER_NAME, OTHER_NODE, OTHER_NODE_AND_NAME]] {
-        let farm = Farm::new(2);
+        let farm = Farm::with_writable_mappings(2);
         fs::write(farm.path(0, "file"), [0; LEAST]).unwrap();
         fs::hard_link(farm.path(0, "file"), farm.path(0, "link")).unwrap();
         let end = Instant::now() + Duration::from_secs(tries(5, 100) as u64);
@@ -318,7 +318,7 @@ fn overlap_truncates() {
 
 #[test]
 fn an_asynchronous_read_into_a_mapping_is_kept_though_its_pages_go_while_it_waits() {
-    let farm = crate::common::Farm::new(2);
+    let farm = crate::common::Farm::with_writable_mappings(2);
     let node = farm.node(0);
     fs::write(node.path("source"), [[1; PAGE], [2; PAGE]].concat()).unwrap();
     fs::write(node.path("target"), [0; PAGE]).unwrap();
@@ -359,7 +359,7 @@ fn a_read_that_has_ended_is_not_made_again_though_its_ring_is_busy() {
 }
 
 fn expect_no_second_read(prepare: impl FnOnce()) {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     prepare();
     fs::write(node.path("source"), [1; PAGE]).unwrap();
@@ -379,7 +379,7 @@ fn expect_no_second_read(prepare: impl FnOnce()) {
 
 #[test]
 fn a_read_that_shows_a_write_shows_the_store_that_came_before_it() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     fs::write(node.path("file"), [0; 1]).unwrap();
     let file = read_write(&node.path("file"));
@@ -403,7 +403,7 @@ fn a_read_that_shows_a_write_shows_the_store_that_came_before_it() {
 fn a_store_to_a_hole_that_has_been_seen_outlasts_the_punch() {
     use rustix::fs::{FallocateFlags, fallocate};
     allmend_env::known_race("stores-zeroed-a-synced-write", "the store", || {
-        let farm = Farm::new(1);
+        let farm = Farm::with_writable_mappings(1);
         fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
         let file = read_write(&farm.path(0, "file"));
         let (mapping, punch) =
@@ -471,7 +471,7 @@ fn a_mapping_does_not_go_on_showing_a_write_that_the_disk_has_refused() {
 #[test]
 fn stores_to_space_that_was_set_aside_outlast_a_full_thin_disk() {
     allmend_env::known_race("a-thin-disk-lost-stores-to-allocated-space", "the stores", || {
-        let farm = Farm::empty(Default::default());
+        let farm = Farm::empty(Setup::with_writable_mappings());
         fs::create_dir_all(farm.dir().join("disk")).unwrap();
         rustix::mount::mount(
             "thin",

@@ -92,7 +92,7 @@ fn a_user_without_capabilities_saves_in_an_overlay_and_gains_no_right() {
 
 #[test]
 fn a_read_into_a_mapping_in_an_overlay_is_kept() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     farm.shell(
         r#"mkdir ../{lower,merged} 0/{upper,work}; touch ../lower/{in,out}
         mount -t overlay none ../merged -o lowerdir=../lower,upperdir=0/upper,workdir=0/work,index=off
@@ -289,7 +289,7 @@ fn a_remapped_root_makes_a_removed_name_again() {
 #[test]
 fn a_file_that_was_mapped_in_an_overlay_at_a_kill_can_be_opened_again() {
     allmend_env::known_bug("a-rootless-containers-user-was-refused", "get: ESTALE", || {
-        let rig = Rig::new(&[]);
+        let rig = Rig::with_writable_mappings(&[]);
         rig.shell(&format!("{LAY}; printf old >../merged/frame"));
         let _mapper =
             rig.job("pages = mmap.mmap(os.open('../../merged/frame', os.O_RDWR), 0); pages[0]; pause()");

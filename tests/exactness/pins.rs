@@ -22,7 +22,7 @@ impl Scene {
     const STORED_AT: usize = 1000;
 
     fn new() -> Self {
-        let farm = Farm::new(3);
+        let farm = Farm::with_writable_mappings(3);
         fs::write(farm.path(2, "source"), "pixels").unwrap();
         fs::write(farm.path(0, "target"), [0; PAGE]).unwrap();
         let (here, there) =
@@ -133,7 +133,7 @@ fn a_lost_read_is_reported_though_much_else_is_written_back_meanwhile() {
 #[test]
 fn a_lost_read_is_reported_though_its_buffer_is_large() {
     const PAGES: usize = 13_000;
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(1, "source"), "pixels").unwrap();
     File::create(farm.path(0, "target")).unwrap().set_len((PAGES * PAGE) as u64).unwrap();
     let (source, target) = (File::open(farm.path(1, "source")).unwrap(), read_write(&farm.path(0, "target")));

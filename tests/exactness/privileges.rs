@@ -7,7 +7,7 @@ use rustix::fs::{XattrFlags, fgetxattr, fsetxattr};
 
 use super::foreign::build;
 use super::rig::Kind::{Local, Ordinary};
-use super::rig::{PAGE, as_user, judge_on, judge_users_on, read_write, set_mode};
+use super::rig::{PAGE, as_user, judge_mapped_on, judge_users_on, read_write, set_mode};
 use crate::common::{Farm, Mapping};
 
 const CAPABILITIES: &str = "security.capability";
@@ -24,7 +24,7 @@ fn has_capabilities(file: &File) -> bool {
 
 #[test]
 fn capabilities_outlast_the_write_back_of_an_earlier_store_but_not_a_write() {
-    judge_on(&[Ordinary, Local], 1, |rig| {
+    judge_mapped_on(&[Ordinary, Local], 1, |rig| {
         fs::write(rig.path(0, "tool"), [0; PAGE]).unwrap();
         let file = read_write(&rig.path(0, "tool"));
         let mapping = Mapping::new(&file, PAGE, true);

@@ -77,6 +77,7 @@ pub fn tries(short: usize, long: usize) -> usize {
 /// What a scenario is given: the mounts, and a place to count its answers.
 pub struct Rig {
     pub kind: Kind,
+    pub writable_mappings: bool,
     mounts: Vec<PathBuf>,
     answers: AtomicUsize,
     wrong: Mutex<BTreeMap<String, usize>>,
@@ -122,9 +123,15 @@ pub fn judge(nodes: usize, scenario: impl Fn(&Rig)) {
     judge_on(&[Kind::Ordinary, Kind::OldestKernel], nodes, scenario);
 }
 
-/// The same for a scenario that maps files shared, which the oldest kernel refuses.
+/// The same with `--writable-mappings`, which the oldest kernel refuses.
 pub fn judge_mapped(nodes: usize, scenario: impl Fn(&Rig)) {
-    judge_on(&[Kind::Ordinary], nodes, scenario);
+    judge_mapped_on(&[Kind::Ordinary], nodes, scenario);
+}
+
+/// The same on these kinds.
+pub fn judge_mapped_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
+    let setup = Setup { writable_mappings: true, ..setup() };
+    judge_kinds(usual, |kind| kind != Kind::OldestKernel, (nodes, setup), scenario);
 }
 
 /// The same as [`judge`], and even a short run includes nodes that cannot inspect their callers.
@@ -140,15 +147,15 @@ pub fn judge_users(nodes: usize, scenario: impl Fn(&Rig)) {
 
 /// The same on these kinds. A long run adds only those that let other users in.
 pub fn judge_users_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
-    judge_kinds(usual, Kind::serves_others, nodes, scenario);
+    judge_kinds(usual, Kind::serves_others, (nodes, setup()), scenario);
 }
 
 /// The same as [`judge`] on these kinds. A long run adds all others.
 pub fn judge_on(usual: &[Kind], nodes: usize, scenario: impl Fn(&Rig)) {
-    judge_kinds(usual, |_| true, nodes, scenario);
+    judge_kinds(usual, |_| true, (nodes, setup()), scenario);
 }
 
-fn judge_kinds(usual: &[Kind], is_possible: fn(Kind) -> bool, nodes: usize, scenario: impl Fn(&Rig)) {
+fn judge_kinds(usual: &[Kind], is_possible: fn(Kind) -> bool, farm: (usize, Setup), scenario: impl Fn(&Rig)) {
     let is_chosen = |kind: &Kind| match std::env::var("ALLMEND_TEST_KINDS") {
         Ok(names) => names.split(',').any(|name| name == format!("{kind:?}")),
         Err(_) => usual.contains(kind) || is_long() && is_possible(*kind),
@@ -165,7 +172,7 @@ fn judge_kinds(usual: &[Kind], is_possible: fn(Kind) -> bool, nodes: usize, scen
             is_exact &= outcome.status.success() && outcome.output.contains(" 1 passed");
             continue;
         }
-        let rig = play(kind, nodes, &scenario);
+        let rig = play(kind, farm.clone(), &scenario);
         report += &format!("{}, {kind:?}: {rig}\n", test_name());
         is_exact &= rig.answers() > 0 && rig.wrong.lock().unwrap().is_empty();
     }
@@ -201,10 +208,12 @@ fn setup() -> Setup {
     setup
 }
 
-fn play(kind: Kind, nodes: usize, scenario: impl Fn(&Rig)) -> Rig {
+fn play(kind: Kind, (nodes, setup): (usize, Setup), scenario: impl Fn(&Rig)) -> Rig {
+    let writable_mappings = setup.writable_mappings;
     let play_on = |mounts: Vec<PathBuf>| {
         set_mode(&mounts[0], 0o755);
-        let rig = Rig { kind, mounts, answers: AtomicUsize::new(0), wrong: Mutex::default() };
+        let rig =
+            Rig { kind, writable_mappings, mounts, answers: AtomicUsize::new(0), wrong: Mutex::default() };
         scenario(&rig);
         rig
     };
@@ -212,7 +221,7 @@ fn play(kind: Kind, nodes: usize, scenario: impl Fn(&Rig)) -> Rig {
         let dir = tempfile::tempdir().unwrap();
         return play_on(vec![dir.path().to_owned(); nodes]);
     }
-    let farm = Farm::with(0, setup());
+    let farm = Farm::with(0, setup);
     let nodes: Vec<_> = (0..nodes).map(|index| farm.spawn(index, |command| confine(kind, command))).collect();
     nodes.iter().for_each(|node| node.wait_until_mounted());
     let rig = if kind == Kind::PidNamespace {

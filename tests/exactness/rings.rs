@@ -203,7 +203,7 @@ const SYNC_FAILED: i32 = i32::MAX;
 
 /// `run` carries out a read into a mapping, whose pages go while that waits. Returns its result, and whether it is kept.
 fn read_into_mapping(open_flags: i32, run: impl FnOnce(Entry) -> i32 + Send) -> (i32, bool) {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "source"), [1; PAGE]).unwrap();
     fs::write(farm.path(0, "target"), [0; PAGE]).unwrap();
     let source = File::options().read(true).custom_flags(open_flags).open(farm.path(0, "source")).unwrap();
@@ -292,7 +292,7 @@ fn expect_long_reads_kept(between_reads: impl Fn(&Farm)) {
     if is_left_to_another_process() {
         return;
     }
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "target"), vec![0; LEN]).unwrap();
     let (source, watched) =
         (File::create_new(farm.path(0, "source")).unwrap(), File::open(farm.path(1, "target")).unwrap());
@@ -468,7 +468,7 @@ fn a_read_into_ordinary_memory_succeeds_however_often_a_mapping_loses_its_pages(
     if is_left_to_another_process() {
         return;
     }
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     fs::write(farm.path(0, "source"), [1; PAGE]).unwrap();
     fs::write(farm.path(0, "target"), [0; PAGE]).unwrap();
     let (source, target) = (File::open(farm.path(0, "source")).unwrap(), read_write(&farm.path(0, "target")));
@@ -716,7 +716,7 @@ fn a_rings_write_waits_for_a_commit_though_its_entry_names_an_ordinary_descripto
 fn a_rings_truncate_does_not_wait_for_a_mapping_that_waits_for_it() {
     const TRUNCATE: u8 = 55;
     const BYTES: u64 = 1 << 20;
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     File::create(farm.path(0, "file")).unwrap().set_len(BYTES).unwrap();
     let file = read_write(&farm.path(0, "file"));
     let truncate = || Entry { operation: TRUNCATE, fd: file.as_raw_fd(), offset: BYTES, ..Entry::default() };

@@ -31,7 +31,7 @@ fn mapped(farm: &Farm, name: &str) -> (File, Mapping) {
 /// `tar --sparse` does not read a file that has no blocks.
 #[test]
 fn a_file_that_was_filled_through_a_mapping_does_not_pass_for_one_hole() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     for round in 0..5 {
         let path = farm.path(0, round.to_string());
         let file = File::create_new(&path).unwrap();
@@ -51,7 +51,7 @@ fn a_file_that_was_filled_through_a_mapping_does_not_pass_for_one_hole() {
 
 #[test]
 fn stores_become_durable_while_another_node_has_yet_to_hear_that_their_file_has_grown() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let (file, mapping) = mapped(&farm, "file");
     let (opener, dir) = (File::open(farm.path(1, "file")).unwrap(), File::open(farm.path(0, "")).unwrap());
     mapping.set(0, 1);
@@ -90,7 +90,7 @@ while os.write(1, b'.') and (index := os.read(0, 1)):
 /// which is the scene of the next test.
 #[test]
 fn stores_are_saved_while_those_to_another_file_are_held_up() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let (node, [held, free]) = (farm.node(0), [0, 1]);
     let mut python = Command::new("python3");
     python.args(["-c", STORER]).args([node.path("held"), node.path("free")]);
@@ -121,7 +121,7 @@ fn stores_are_saved_while_those_to_another_file_are_held_up() {
 
 #[test]
 fn stores_are_saved_while_a_close_of_another_file_is_held_up() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     let node = farm.node(0);
     let [held, free] = ["held", "free"].map(|name| mapped(&farm, name));
     farm.shell("mkdir 0/dir; ln 0/held 0/dir/link");
@@ -153,7 +153,7 @@ fn stores_are_saved_while_a_close_of_another_file_is_held_up() {
 
 /// Takes a lock by `lock`, writes a log, and publishes that by a store. Its node dies once `give_up` has returned.
 fn publish_under_lock(lock: fn(&File), give_up: fn(&Farm, &File)) {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "log"), "old").unwrap();
     let ((index, mapping), log) = (mapped(&farm, "index"), read_write(&farm.path(0, "log")));
     lock(&index);
@@ -196,7 +196,7 @@ fn stores_under_a_lock_are_durable_once_an_flock_has_weakened_it() {
 
 #[test]
 fn stores_under_a_lock_are_durable_though_their_mapping_went_before_the_unlock() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "index"), [0; PAGE]).unwrap();
     let lock = File::open(farm.path(0, "index")).unwrap();
     flock(&lock, LockExclusive).unwrap();
@@ -223,7 +223,7 @@ signal.siginterrupt(signal.SIGALRM, True)
 mapping[0] = 1
 signal.setitimer(signal.ITIMER_REAL, 0.1)
 print(ctypes.CDLL(None).flock(fd, fcntl.LOCK_SH))";
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     farm.node(0).set_failpoints("fuse.write_mapped.before_write sleep:1000");
     let mut python = Command::new("python3");
     python.args(["-c", script]).current_dir(farm.dir().join("mnt"));

@@ -38,9 +38,11 @@ fn ways(rig: &Rig) -> Vec<Way> {
 fn read_after_each_change(node: usize, name: &str) {
     use Change::*;
     const CHANGES: [Change; 6] = [AppendAndClose, Append, Shorten, Append, Lengthen, Allocate];
-    judge_confined(2, |rig| {
+    let scenario = |rig: &Rig| {
         let scratch = File::create_new(rig.path(0, "scratch")).unwrap();
-        let cases = ways(rig).into_iter().flat_map(|way| [(way, false), (way, true)]);
+        let cases = ways(rig)
+            .into_iter()
+            .flat_map(|way| [(way, false), (way, way != Way::Mapping || rig.writable_mappings)]);
         for (number, (way, is_writable)) in cases.cycle().take(tries(14, 700)).enumerate() {
             let (here, there) =
                 (rig.path(0, format!("file{number}")), rig.path(node, format!("{name}{number}")));
@@ -73,7 +75,9 @@ fn read_after_each_change(node: usize, name: &str) {
                 });
             }
         }
-    });
+    };
+    judge_confined(2, scenario);
+    judge_mapped(2, scenario);
 }
 
 #[test]
@@ -415,7 +419,7 @@ fn such_a_read_succeeds() {
 
 #[test]
 fn zeroing_the_last_page_succeeds_just_after_a_truncate_through_another_name_or_node() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
     fs::hard_link(farm.path(0, "file"), farm.path(0, "link")).unwrap();
     let file = read_write(&farm.path(0, "file"));

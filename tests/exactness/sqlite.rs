@@ -32,7 +32,7 @@ os._exit(0)
 
 #[test]
 fn sqlite_in_wal_mode_confirms_no_commit_that_dies_with_its_node() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let job = start(&farm, COMMITTER, &[]);
     wait_until("the transaction has begun", || job.log().contains("begun"));
     farm.node(0).set_failpoints("fuse.write_mapped.before_write kill");
@@ -52,7 +52,7 @@ for row in range(20):
 
 #[test]
 fn jobs_on_several_nodes_that_each_close_a_wal_database_all_get_their_turn() {
-    let farm = Farm::new(3);
+    let farm = Farm::with_writable_mappings(3);
     let query = |sql| {
         let script = "import sqlite3, sys; print(*sqlite3.connect('mnt/0/db').execute(sys.argv[1]))";
         let job = start(&farm, script, &[sql]);
@@ -100,7 +100,7 @@ finally:
 
 #[test]
 fn short_connections_that_overlap_do_not_keep_a_wal_database_from_another_node() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let job = start(&farm, CROWD, &[]);
     assert!(job.wait().success(), "{}", job.log());
     farm.finish();

@@ -17,7 +17,7 @@ fn expect_no_strays(extend: impl Fn(&File, u64)) {
     if !has_linux([6, 17]) {
         return allmend_env::skipped("a write-back clears no tail on this kernel");
     }
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     for size in [STRAY + 1000, 3 * PAGE] {
         let path = farm.path(0, size.to_string());
         fs::write(&path, [1; OLD_END]).unwrap();
@@ -55,7 +55,7 @@ fn a_truncate_takes_no_stray_store_into_the_file() {
 fn stores_that_follow_each_step_of_a_growing_file_all_stay() {
     const STEP: usize = 300;
     const STEPS: usize = 60;
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "file"), []).unwrap();
     let (file, watched) = (read_write(&farm.path(0, "file")), File::open(farm.path(1, "file")).unwrap());
     let mapping = Mapping::new(&file, STEP * STEPS, true);
@@ -78,7 +78,7 @@ fn stores_that_follow_each_step_of_a_growing_file_all_stay() {
 /// A read that had pinned a page would be lost with it, or refused.
 #[test]
 fn neither_growth_nor_a_change_of_times_drops_a_mapped_page() {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     fs::write(farm.path(0, "file"), [1; OLD_END]).unwrap();
     let file = read_write(&farm.path(0, "file"));
     let mapping = Mapping::new(&file, 2 * PAGE, true);

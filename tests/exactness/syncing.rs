@@ -88,7 +88,7 @@ fn sync_waits_until_all_is_durable_or_its_caller_is_killed() {
 #[test]
 fn a_store_survives_its_node_after_syncfs_or_a_remount() {
     for sync in ["sync --file-system 0", "mount -i -o remount,noexec 0"].iter().filter(|_| can_hear_syncs()) {
-        let farm = Farm::new(2);
+        let farm = Farm::with_writable_mappings(2);
         fs::write(farm.path(0, "file"), [0; PAGE]).unwrap();
         let file = read_write(&farm.path(0, "file"));
         let mapping = Mapping::new(&file, PAGE, true);

@@ -51,7 +51,7 @@ fn nor_does_it_on_a_node_without_file_handles_or_the_right_to_trace() {
 /// A punch stands still at each of these `failpoints`, as it does while the disk is away. Meanwhile a fault has locked the
 /// page, and another node wants to write into the hole.
 fn stall_a_punch(failpoints: &[(&str, Duration)]) {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let node = farm.node(0);
     fs::write(node.path("file"), [1; PAGE]).unwrap();
     let [file, other] = [0, 1].map(|node| read_write(&farm.path(node, "file")));
@@ -140,7 +140,7 @@ while time.time() < end:
     if random.randrange(5): mapping[random.randrange(6144)] = 1
     else: assert punch(file, 3, ctypes.c_long(0), ctypes.c_long(8192)) == 0
 assert not child or os.wait()[1] == 0";
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     farm.shell(&format!("python3 -c \"{script}\""));
     farm.finish();
 }

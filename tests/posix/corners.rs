@@ -201,7 +201,7 @@ fn the_bytes_of_a_refused_write_are_not_left_in_an_old_kernels_pages() {
 
 #[test]
 fn direct_cached_and_mapped_access_agree_on_one_node_and_across_two() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     fs::write(farm.path(0, "file"), [0; 8192]).unwrap();
     let open = |node, flags| {
         File::options().read(true).write(true).custom_flags(flags).open(farm.path(node, "file")).unwrap()

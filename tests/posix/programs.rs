@@ -15,7 +15,7 @@ fn tool(name: &str) -> String {
 
 /// Two nodes: the first has all of this kernel's help, and the second only what Linux 5.14 offers.
 fn new_and_old_kernel() -> Farm {
-    let farm = Farm::new(1);
+    let farm = Farm::with_writable_mappings(1);
     farm.spawn(1, |mount| _ = mount.arg("--oldest-kernel")).wait_until_mounted();
     farm
 }
@@ -169,7 +169,7 @@ fn stress_ng_s_file_stressors_leave_a_clean_volume() {
     ];
     const SIZES: &str = "--chdir-dirs 256 --dirdeep-inodes 2000 --copy-file-bytes 128m --fallocate-bytes 16m \
         --hdd-bytes 16m --iomix-bytes 16m --mmap-file --mmap-bytes 4m --msync-bytes 4m --sync-file-bytes 16m";
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     // All that a `sync` would visit of this farm.
     let roots = (0..2).map(|node| farm.path(node, ""));
     let roots: String = roots.map(|root| format!("{root:?},")).collect();

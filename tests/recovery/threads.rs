@@ -27,7 +27,7 @@ store(7)
 
 #[test]
 fn a_stall_of_the_disk_takes_no_thread_for_each_dirty_mapped_file() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     let mut python = Command::new("python3");
     python.args(["-c", STORER]).current_dir(farm.dir());
     let job = farm.start(python);

@@ -206,7 +206,7 @@ attempt('close', lambda: os.close(fd)); attempt('agent', lambda: put('agent'))",
 #[test]
 fn a_dirty_page_is_never_written_over_a_newer_file() {
     for fault in FAULTS {
-        let rig = Rig::new(&[]);
+        let rig = Rig::with_writable_mappings(&[]);
         rig.put("mapped", "old");
         let job = rig.job(
             "pages = mmap.mmap(os.open('mapped', os.O_RDWR), 0); pages[:3] = b'BAD'
@@ -224,7 +224,7 @@ storer = child(store); pause(); say(ending(storer)); attempt('put', lambda: put(
 /// Its mapping has no page at the time of the fence, and its descriptor may be another job's.
 #[test]
 fn a_barred_job_cannot_store_to_pages_that_a_neighbour_has_filled_again() {
-    let rig = Rig::buffering();
+    let rig = Rig::with_writable_mappings(&["--confirm-within", "5ms"]);
     ["own", "inherited"].iter().for_each(|name| rig.put(name, "old"));
     let job = loser(
         &rig,
@@ -270,7 +270,7 @@ fn a_job_fails_that_may_have_seen_an_old_page_but_not_if_its_file_is_unchanged()
 
 #[test]
 fn nor_if_its_pages_went_in_time_while_a_neighbours_dirty_page_could_not() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     ["texture", "cache"].iter().for_each(|name| rig.put(name, "old"));
     let reader = rig.job(
         "pages = mmap.mmap(os.open('texture', os.O_RDONLY), 0, prot=mmap.PROT_READ); pages[0]; pause(); say(pages[:])",
@@ -368,7 +368,7 @@ attempt('unlock', lambda: fcntl.flock(fd, fcntl.LOCK_UN)); attempt('put', lambda
 
 #[test]
 fn a_job_fails_that_has_loaded_a_lost_store_and_closed_the_file() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.put("mapped", "old");
     let storer = rig.job("pages = mmap.mmap(os.open('mapped', os.O_RDWR), 0); pages[:]; pause(); pages[:] = b'BAD'; pause('stored')");
     let witness = rig.job(
@@ -422,7 +422,7 @@ os.copy_file_range(*ends, 3); pause('copied'); attempt('close', lambda: os.close
 /// The read gate must open the file of each read that it has held up, though the successor has disowned this one.
 #[test]
 fn a_barred_jobs_read_that_has_waited_at_the_gate_says_eio() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.put("cache", "old");
     let job = rig.job(
         "fd = os.open('cache', os.O_RDWR); pages = mmap.mmap(fd, 0); pages[0]; pause(); say('at call')

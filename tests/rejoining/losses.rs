@@ -118,7 +118,7 @@ fn whoever_has_inherited_a_lost_lock_or_mapping_fails() {
     let ways =
         [("fcntl.flock(fd, fcntl.LOCK_EX)", "None"), ("None", "(pages := mmap.mmap(fd, 0)).write(b'BAD')")];
     for (by_agent, by_job) in ways {
-        let rig = Rig::new(&[]);
+        let rig = Rig::with_writable_mappings(&[]);
         rig.shell("chmod 777 1; printf old > 1/file");
         let agent = rig.job(&format!(
             "fd = os.open('file', os.O_RDWR); {by_agent}
@@ -133,7 +133,7 @@ os.close(fd); ending(job)"
 
 #[test]
 fn so_does_a_daemon_that_has_the_file_only_as_one_of_many_mappings() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.put("file", "old");
     let starter = rig.job(
         "from ctypes import *; libc = CDLL(None); libc.mmap.restype = c_void_p
@@ -307,7 +307,7 @@ fn but_an_agent_recovers_from_such_a_job() {
 }
 
 fn store_and_end_while_away(beginning: &str, outcome: &str) {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.put("frame", "old");
     let syncer = File::open(rig.path(1, "frame")).unwrap();
     let script = rig.job(&format!(
@@ -368,7 +368,7 @@ fn a_last_step_that_leaves_the_close_to_its_exit_fails_if_it_has_lost_a_write() 
 
 #[test]
 fn an_fsync_on_another_node_covers_the_stores_of_one_that_has_died() {
-    let rig = Rig(Farm::new(3));
+    let rig = Rig(Farm::with_writable_mappings(3));
     rig.put("table", "old");
     let syncer = File::open(rig.path(1, "table")).unwrap();
     rig.set_failpoints("fuse.write_mapped.before_write hold");
@@ -384,7 +384,7 @@ fn an_fsync_on_another_node_covers_the_stores_of_one_that_has_died() {
 #[test]
 fn but_does_not_fail_for_a_mapper_that_had_given_up_its_pages() {
     for way in ["lock", "close", "leave"] {
-        let rig = Rig(Farm::new(3));
+        let rig = Rig(Farm::with_writable_mappings(3));
         rig.put("table", "old");
         let syncer = File::open(rig.path(1, "table")).unwrap();
         let job = rig.job(
@@ -453,7 +453,7 @@ fn ends_without_waiting(job: &Job) -> bool {
 
 #[test]
 fn lmdb_keeps_the_last_commit_of_a_node_that_has_died() {
-    let rig = Rig(Farm::new(3));
+    let rig = Rig(Farm::with_writable_mappings(3));
     let survivor = survivor_of_lmdb(&rig, "add(b'first')");
     // That it may wait is the next test's bug.
     let has_added = ends_without_waiting(&survivor);
@@ -470,7 +470,7 @@ fn lmdb_keeps_the_last_commit_of_a_node_that_has_died() {
 #[test]
 fn lmdb_gets_the_mutex_of_a_node_that_has_died() {
     known_bug("a-futex-was-woken-on-one-node-only", "it waits for the dead", || {
-        let rig = Rig(Farm::new(3));
+        let rig = Rig(Farm::with_writable_mappings(3));
         let last_act = "call('txn_begin', env, None, 0, byref(txn)); call('env_sync', env, 1)";
         let survivor = survivor_of_lmdb(&rig, last_act);
         let ends =
@@ -483,7 +483,7 @@ fn lmdb_gets_the_mutex_of_a_node_that_has_died() {
 
 #[test]
 fn a_sync_saves_its_callers_stores_to_memory_that_it_shares_with_another_node() {
-    let rig = Rig(Farm::new(3));
+    let rig = Rig(Farm::with_writable_mappings(3));
     rig.put("memory", "old");
     let sharer = File::open(rig.path(1, "memory")).unwrap();
     hold_background_saves(&rig);
@@ -499,7 +499,7 @@ fcntl.lockf(fd, fcntl.LOCK_SH); pages.write(b'new')";
 
 #[test]
 fn but_waits_for_no_other_jobs_memory() {
-    let rig = Rig(Farm::new(3));
+    let rig = Rig(Farm::with_writable_mappings(3));
     rig.put("memory", "old");
     let sharer = File::open(rig.path(1, "memory")).unwrap();
     rig.set_failpoints("fuse.write_mapped.before_write hold");
@@ -530,7 +530,7 @@ ending(child(lambda: attempt('next', lambda: put('done'))))",
 
 #[test]
 fn a_takeover_fails_no_close_for_a_loss_on_another_machine() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.put("table", "old");
     let closer = rig
         .start_job(2, "fd = os.open('table', os.O_WRONLY); pause(); attempt('close', lambda: os.close(fd))");
@@ -610,7 +610,7 @@ fn an_fsync_of_a_directory_covers_the_names_of_a_node_that_has_died() {
 
 /// A launcher maps `frame` in an overlay, and leaves it to a worker in another session. That loses its stores.
 fn lose_stores_in_an_overlay(lower_file: &str) {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.shell(&format!(
         "mkdir 0/lower 0/upper 0/work ../merged; touch 0/lower/{lower_file}
         mount -t overlay none ../merged -o lowerdir=0/lower,upperdir=0/upper,workdir=0/work,index=off"

@@ -245,7 +245,7 @@ os.chdir('299'); os.fsync(os.open('.', os.O_RDONLY)); pause(); say(len(os.listdi
 
 #[test]
 fn the_process_that_wakes_futexes_is_no_part_of_the_job_that_has_started_the_mount() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.shell("head -c 4096 /dev/zero > 1/locks");
     let map = "import ctypes; c, pages = ctypes.CDLL(None), mmap.mmap(os.open('locks', os.O_RDWR), 0)
 semaphore = ctypes.byref(ctypes.c_int.from_buffer(pages))";

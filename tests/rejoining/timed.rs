@@ -32,7 +32,7 @@ while time.time() < began + 0.5: os.write(fd, b'.')
 say('at half')
 while not os.path.exists(f'{GO}.half'): os.write(fd, b'.')",
     ] {
-        let rig = Rig::new(&[]);
+        let rig = Rig::with_writable_mappings(&[]);
         rig.put("file", "bytes");
         let job = rig.job(&format!("{script}\nsay(put('done'))"));
         rig.end_node(super::rig::Fault::Pause, || std::thread::sleep(Duration::from_secs(1)));

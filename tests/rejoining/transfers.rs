@@ -49,7 +49,7 @@ fn a_read_that_nothing_shows_and_that_spans_an_upgrade_is_not_lost_quietly() {
 /// Without a `way`, the read is one that nothing shows.
 fn read_across_an_upgrade(way: Option<Way>, flags: i32) {
     let block = crate::common::ControlBlock::default();
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     fs::write(rig.path(2, "source"), "pixels").unwrap();
     fs::write(rig.path(0, "target"), [0; 6]).unwrap();
     let target = fs::File::options().read(true).write(true).open(rig.path(0, "target")).unwrap();

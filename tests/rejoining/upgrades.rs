@@ -7,7 +7,9 @@ use super::rig::{Rig, mounts, node_of};
 use crate::common::{Farm, Setup, Signal, use_release, wait_until};
 
 fn busy_jobs_lose_nothing(options: &[&'static str], maps_shared: bool) {
-    busy_jobs_lose_nothing_in(Rig::new(options), maps_shared, |rig| (0..3).for_each(|_| rig.upgrade()));
+    busy_jobs_lose_nothing_in(Rig::with_writable_mappings(options), maps_shared, |rig| {
+        (0..3).for_each(|_| rig.upgrade())
+    });
 }
 
 fn busy_jobs_lose_nothing_in(rig: Rig, maps_shared: bool, upgrades: impl FnOnce(&Rig)) {
@@ -86,7 +88,7 @@ fn nor_on_the_oldest_kernel() {
 /// The hand-over drops the pages that a waiting read has pinned.
 #[test]
 fn a_read_into_a_shared_mapping_reaches_its_file() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.shell("cd 1; head -c 4096 /dev/zero > mapped; seq 100000 > source");
     let job = rig.job(
         "pages = mmap.mmap(os.open('mapped', os.O_RDWR), 0); fd = os.open('source', os.O_RDONLY); source = get('source').encode()
@@ -102,7 +104,7 @@ say(lost)",
 
 #[test]
 fn a_job_that_has_slept_on_a_mapped_semaphore_since_before_the_upgrade_is_woken_from_another_node() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.shell("head -c 4096 /dev/zero > 1/locks");
     let map = "import ctypes; c, pages = ctypes.CDLL(None), mmap.mmap(os.open('locks', os.O_RDWR), 0)
 semaphore = ctypes.byref(ctypes.c_int.from_buffer(pages))";

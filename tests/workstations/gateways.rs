@@ -180,8 +180,7 @@ fn an_smb_write_that_was_never_flushed_outlives_the_gateways_node() {
     gateway.finish(&rig);
 }
 
-fn lose_an_smb_lock(fault: impl FnOnce(&Rig, &mut Gateway)) {
-    let rig = rig();
+fn lose_an_smb_lock(rig: Rig, fault: impl FnOnce(&Rig, &mut Gateway)) {
     let mut gateway = Gateway::samba(&rig, 0);
     let client = start(&rig, "loses_a_lock", &gateway.address);
     client.wait_for_log("at locked");
@@ -193,12 +192,12 @@ fn lose_an_smb_lock(fault: impl FnOnce(&Rig, &mut Gateway)) {
 
 #[test]
 fn an_smb_client_that_has_lost_a_lock_changes_nothing_until_it_closes_that_file() {
-    lose_an_smb_lock(|rig, _| rig.renew(Fault::Kill));
+    lose_an_smb_lock(rig(), |rig, _| rig.renew(Fault::Kill));
 }
 
 #[test]
 fn nor_does_that_smb_client_if_the_files_pages_are_lost_too_and_more_nodes_follow() {
-    lose_an_smb_lock(|rig, _| {
+    lose_an_smb_lock(rig_with(&["--export", "--writable-mappings"]), |rig, _| {
         let mut mapper = Command::new("python3");
         let script = "import glob, mmap, signal, sys
 file = open(*glob.glob(sys.argv[1]), 'r+'); pages = mmap.mmap(file.fileno(), 0); print(pages[:]); signal.pause()";
@@ -214,7 +213,7 @@ file = open(*glob.glob(sys.argv[1]), 'r+'); pages = mmap.mmap(file.fileno(), 0);
 #[test]
 fn nor_does_that_smb_client_if_samba_restarts() {
     allmend_env::known_bug("an-smb-client-outlived-its-lock", "AssertionError: it has overwritten", || {
-        lose_an_smb_lock(|rig, gateway| {
+        lose_an_smb_lock(rig(), |rig, gateway| {
             gateway.server.kill();
             wait_until("Samba to end", || {
                 rig.shell("ss -Htn state listening state established 'sport = 445'").is_empty()

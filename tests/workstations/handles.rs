@@ -225,7 +225,7 @@ fn drop_dentries(mount: &Path) {
 
 #[test]
 fn handles_outlive_a_takeover_even_of_a_file_whose_pages_were_lost() {
-    let rig = Rig::new(&[]);
+    let rig = Rig::with_writable_mappings(&[]);
     rig.shell("mkdir 1/shot; printf pixels > 1/shot/frame; printf saved > 1/cache");
     let [shot, frame, cache] = ["shot", "shot/frame", "cache"].map(|name| Handle::of(rig.path(1, name)));
     for fault in [Fault::Upgrade, Fault::Kill] {
@@ -274,7 +274,7 @@ fn a_handle_that_passes_for_an_alias_of_a_live_directory_is_stale_and_leaves_tha
 
 #[test]
 fn a_node_that_is_leaving_calls_no_live_files_handle_stale() {
-    let farm = Farm::new(2);
+    let farm = Farm::with_writable_mappings(2);
     farm.shell("echo pixels >1/frame; head -c 4096 /dev/zero >0/mapped");
     let (handle, node) = (Handle::of(farm.path(1, "frame")), farm.node(0));
     let file = File::options().read(true).write(true).open(node.path("mapped")).unwrap();

@@ -7,7 +7,7 @@ if os.getpid() != 1:  # Start again in namespaces of our own. Every process and 
     os.execvp("unshare", ["unshare", "-mnpf", "--mount-proc", "--kill-child", sys.executable, "-u", *sys.argv])
 subprocess.run("ip link set lo up; mount -t tmpfs t /run", shell=True, check=True)
 how, files, records = sys.argv[1], *map(int, sys.argv[2:] + ["1", "300"][len(sys.argv) - 2:])
-box = subprocess.Popen(["unshare", "-pf", "--mount-proc", "sh", "-c", '"$ALLMEND" up --nodes 2 --size 8G --dir /run/f & read x; kill -9 $(cat /run/f/pid/node0); sleep 999'], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+box = subprocess.Popen(["unshare", "-pf", "--mount-proc", "sh", "-c", '"$ALLMEND" up --writable-mappings --nodes 2 --size 8G --dir /run/f & read x; kill -9 $(cat /run/f/pid/node0); sleep 999'], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 if b"are up" not in box.stdout.readline(): sys.exit(2)
 top = f"/proc/{box.pid}/root/run/f/mnt"
 logs = [os.open(f"{top}/0/log{n}", os.O_RDWR | os.O_CREAT) for n in range(files)]

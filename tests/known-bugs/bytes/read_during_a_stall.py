@@ -24,7 +24,7 @@ sh(f"ip link set lo up && mount -t tmpfs scratch /run && mkdir -p {D}/a")
 start("disk", f"disk serve --dir {D}/disk --size 2G --listen 127.0.0.1:3260", "iscsi://")
 sh(f"{ALLMEND} mkfs {URL} --slots 4 --journal-size 8M 2>&1")
 os.environ["ALLMEND_TRUST_LOCAL_USERS"] = "true"
-start("a", f"mount {URL} {D}/a --name a", "mounted")
+start("a", f"mount {URL} {D}/a --name a --writable-mappings", "mounted")
 
 source = tempfile.TemporaryFile()
 source.write(b"A" * SIZE + b"B" * SIZE)

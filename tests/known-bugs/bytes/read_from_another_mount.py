@@ -26,7 +26,7 @@ def cluster(names, port=3260):
     sh(f"{ALLMEND} mkfs iscsi://127.0.0.1:{port} --slots 4 --journal-size 8M 2>&1")
     for name in names:
         os.mkdir(f"{D}/{name}")
-        start(name, f"mount iscsi://127.0.0.1:{port} {D}/{name} --name {name}", "mounted")
+        start(name, f"mount iscsi://127.0.0.1:{port} {D}/{name} --name {name} --writable-mappings", "mounted")
     return [f"{D}/{name}" for name in names]
 
 def put(path, data):

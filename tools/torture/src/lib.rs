@@ -24,7 +24,7 @@ mod sys;
 mod timeline;
 
 pub use faults::Fault;
-pub use options::Options;
+pub use options::{Nodes, Options};
 pub use promise::Promise;
 pub use rejoining::job::Job;
 pub use rejoining::{Verdict, run as run_rejoining};

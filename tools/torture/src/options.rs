@@ -4,8 +4,10 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
+use allmend_rig::WRITABLE_MAPPINGS;
 use anyhow::{Context, Result};
 use clap::ValueEnum;
 
@@ -71,13 +73,19 @@ pub struct Options {
     // `docs/reliability.md`.
     #[arg(long)]
     pub corners: bool,
-    /// Add clients that race at the kernel's edge: mappings beside writes, io_uring, claims by rename, saves
-    /// under a reader, and users who fight over a file
+    /// Add clients that race at the kernel's edge: io_uring, claims by rename, saves under a reader, users who
+    /// fight over a file, and with --writable-mappings stores beside writes
     // It found zeros in the middle of a read, in 3 of 2,752 scripts on `31a40de` (`journal/checks/`). Off, to
     // keep a plain run light. Turn it on after a change of `crates/fuse`, and before a release. See
     // `journal/checks/outside-judges.md`.
     #[arg(long)]
     pub races: bool,
+    /// Mount these nodes with --writable-mappings, and have their clients store to mappings. The others map
+    /// files only to read them
+    // Off, as it is for a mount. Turn it on after a change of `crates/fuse`, and before a release. See
+    // `journal/decisions/writable-mappings.md`.
+    #[arg(long, value_name = "NODES", default_value = "none", default_missing_value = "all", num_args = 0..=1)]
+    pub writable_mappings: Nodes,
     /// Decides the faults, their victims and each client's choices
     #[arg(long, default_value_t = u64::from(rand::random::<u32>()), hide_default_value = true)]
     pub seed: u64,
@@ -120,7 +128,35 @@ pub struct Options {
     pub mount_args: Vec<String>,
 }
 
+/// A choice among the nodes of a run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
+pub enum Nodes {
+    /// No node
+    None,
+    /// Node 0, node 2 and so on
+    Even,
+    /// Every node
+    All,
+}
+
+impl Nodes {
+    pub(crate) fn contains(self, node: usize) -> bool {
+        self == Self::All || self == Self::Even && node.is_multiple_of(2)
+    }
+}
+
 impl Options {
+    /// Adds what was asked for to the `command` that mounts `node`.
+    pub(crate) fn adjust_mount(&self, node: usize, command: &mut Command) {
+        command.env(WRITABLE_MAPPINGS, self.writable_mappings.contains(node).to_string());
+        command.args(&self.mount_args);
+    }
+
+    /// Whether stores to mappings are among the races.
+    pub(crate) fn races_stores(&self) -> bool {
+        self.races && self.writable_mappings != Nodes::None
+    }
+
     /// Makes the run's directory.
     pub(crate) fn make_dir(&self) -> Result<PathBuf> {
         let dir = std::path::absolute(self.dir.join(format!(
@@ -186,6 +222,7 @@ impl Options {
             .chain(Repertoire::FinePrint.promises().filter(|_| !self.fine_print))
             .chain(Repertoire::Corners.promises().filter(|_| !self.corners))
             .chain(Repertoire::Races.promises().filter(|_| !self.races))
+            .chain(Repertoire::Stores.promises().filter(|_| !self.races_stores()))
             .collect()
     }
 }

@@ -59,6 +59,7 @@ fn record(options: &Options, dir: &Path) -> Result<Timeline> {
         probes: options.fine_print,
         corners: options.corners,
         races: options.races,
+        stores: options.races_stores(),
     };
     let (load, batches) = Load::new(options.nodes, options.seed, clock, extras);
     let mut rig = Rig::new(options, dir, clock, load.clone())?;

@@ -39,6 +39,8 @@ pub struct Client {
     pub rng: SmallRng,
     pub life: LifeId,
     pub node: usize,
+    /// See [`Mount::takes_stores`].
+    pub takes_stores: bool,
     pub root: Arc<File>,
     /// Where calls that need only succeed are filed.
     pub chores: Object,
@@ -64,6 +66,7 @@ impl Client {
             rng: SmallRng::seed_from_u64(load.seed.rotate_left(32) ^ u64::from(id)),
             life: mount.life,
             node: mount.node,
+            takes_stores: mount.takes_stores,
             root: Arc::new(File::open("/dev/null").map_err(|_| Stop)?),
             chores: Object::Chores(id),
             saw_failure: false,
@@ -244,6 +247,16 @@ impl Client {
     pub fn sync_as(&mut self, chore: Chore, file: &File) -> Step {
         let data_only = self.rng.random_ratio(1, 3);
         self.chore(chore, || if data_only { file.sync_data() } else { file.sync_all() })
+    }
+
+    /// What another node's syncs are recorded as, through a descriptor that it opens now, of a file that this client maps.
+    pub fn sync_beside(&self) -> Chore {
+        Chore::SyncBeside { mapper: self.life, opened: self.load.clock.now() }
+    }
+
+    /// The most that a descriptor may do which is to be mapped shared.
+    pub fn access_to_map(&self) -> OFlags {
+        if self.takes_stores { OFlags::RDWR } else { OFlags::RDONLY }
     }
 
     /// A descriptor for reading and writing `path`, from an earlier visit if there is one.

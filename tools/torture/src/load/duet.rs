@@ -37,8 +37,9 @@ struct Player<'a> {
 }
 
 impl<'a> Player<'a> {
-    fn new(client: &'a mut Client, file: File, mapper: &Mapper, sync: Chore) -> Step<Self> {
-        let mapping = client.chore(Chore::Map, || mapper.map(&file))?;
+    fn new(client: &'a mut Client, (path, file): (&str, File), mapper: &Mapper, sync: Chore) -> Step<Self> {
+        let reader = (!client.takes_stores).then(|| client.open(path, OFlags::RDONLY)).transpose()?;
+        let mapping = client.chore(Chore::Map, || mapper.map(reader.as_ref().unwrap_or(&file)))?;
         Ok(Self { client, file, mapping, sync })
     }
 
@@ -58,9 +59,10 @@ impl<'a> Player<'a> {
         let mut bytes = PATTERN.fill(self.client.load.stamp(), range.len() + WORD_BYTES);
         bytes.truncate(range.len());
         let Self { client, file, mapping, sync } = self;
+        let takes_stores = client.takes_stores;
         let mut allocate = |mode| client.chore(Chore::Allocate, || fallocate(&*file, mode, offset, len));
         let what = match kind {
-            0 => {
+            0 if takes_stores => {
                 client.chore(*sync, || mapping.store(range.start, &bytes))?;
                 due[range.clone()].copy_from_slice(&bytes);
                 "store and msync"
@@ -152,12 +154,14 @@ impl Client {
 
     /// Takes turns with `partner`, with a call of `rest` after each.
     pub fn duet(&mut self, partner: &mut Client, mapper: &Mapper, rest: impl Fn()) -> Step {
-        let sync = Chore::SyncBeside { mapper: partner.life, opened: self.load.clock.now() };
+        let sync = partner.sync_beside();
         self.with_new_file(|client, path, file| {
-            let their_sync = Chore::SyncBeside { mapper: client.life, opened: client.load.clock.now() };
+            let their_sync = client.sync_beside();
             let theirs = partner.open(path, OFlags::RDWR)?;
-            let (mut writer, mut reader) =
-                (Player::new(client, file, mapper, sync)?, Player::new(partner, theirs, mapper, their_sync)?);
+            let (mut writer, mut reader) = (
+                Player::new(client, (path, file), mapper, sync)?,
+                Player::new(partner, (path, theirs), mapper, their_sync)?,
+            );
             let mut due = Vec::new();
             for _ in 0..TURNS {
                 let (mut changes, mut resized) = (Vec::new(), false);

@@ -13,6 +13,7 @@ use std::net::Shutdown;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::unix::net::UnixStream;
 
+use rustix::fs::{OFlags, fcntl_getfl};
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, SendAncillaryBuffer, SendAncillaryMessage,
     SendFlags, recvmsg, sendmsg,
@@ -41,6 +42,7 @@ impl Mapper {
         Ok(Self { socket, process })
     }
 
+    /// The mapping takes stores if `file` can be written.
     pub fn map(&self, file: &File) -> io::Result<Mapping> {
         let (socket, theirs) = UnixStream::pair()?;
         hand_over(&self.socket, theirs.as_fd())?;
@@ -139,7 +141,8 @@ fn serve(mut socket: &UnixStream, buffer: &mut [u8]) -> io::Result<()> {
     let file = File::from(take_over(socket)?);
     let errno =
         |error: Option<&io::Error>| error.and_then(io::Error::raw_os_error).unwrap_or(0).to_ne_bytes();
-    let mapped = Mapped::new(&file, buffer.len());
+    let map = if fcntl_getfl(&file)?.contains(OFlags::RDWR) { Mapped::new } else { Mapped::to_read };
+    let mapped = map(&file, buffer.len());
     socket.write_all(&errno(mapped.as_ref().err()))?;
     let mapped = mapped?;
     loop {

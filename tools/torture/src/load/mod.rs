@@ -79,6 +79,8 @@ pub struct Mount {
     pub node: usize,
     pub life: LifeId,
     pub dir: PathBuf,
+    /// Whether it allows writable shared mappings.
+    pub takes_stores: bool,
 }
 
 impl Mount {
@@ -103,6 +105,8 @@ pub struct Extras {
     pub corners: bool,
     /// For `--races`.
     pub races: bool,
+    /// For `--races` with `--writable-mappings`.
+    pub stores: bool,
 }
 
 /// What the clients of one run share.

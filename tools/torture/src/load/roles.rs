@@ -173,9 +173,11 @@ pub fn jostler(load: &Arc<Load>, node: usize) {
 /// Plays probes, from this node and another.
 pub fn prober(load: &Arc<Load>, node: usize, repertoire: Repertoire) {
     let start_mapper = || Mapper::new().expect("the machine has room for one more process");
-    let mapper = matches!(repertoire, Repertoire::Races).then(start_mapper);
+    let mapper = matches!(repertoire, Repertoire::Races | Repertoire::Stores).then(start_mapper);
     in_pairs(load, node, BETWEEN_PROBES * load.nodes() as u32, |client, other| {
-        client.visit(|client| client.probe(other, repertoire, mapper.as_ref()));
+        if client.takes_stores || !matches!(repertoire, Repertoire::Stores) {
+            client.visit(|client| client.probe(other, repertoire, mapper.as_ref()));
+        }
     });
 }
 

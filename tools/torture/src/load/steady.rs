@@ -51,6 +51,9 @@ impl Load {
             if self.extras.races {
                 self.spawn(move |load| roles::prober(load, node, Repertoire::Races));
             }
+            if self.extras.stores {
+                self.spawn(move |load| roles::prober(load, node, Repertoire::Stores));
+            }
             if self.assets() > 0 {
                 (0..READERS_PER_NODE)
                     .for_each(|_| self.spawn(move |load| roles::reader(load, node, reader_rate)));
@@ -79,9 +82,13 @@ impl Load {
     /// Whether each check that the clients draw only now and then has had a turn. On a busy machine they make fewer
     /// calls, and a short run could otherwise end before that.
     pub fn has_made_rare_checks(&self) -> bool {
-        let Extras { crowd, probes, corners, races, .. } = self.extras;
-        let scripts =
-            [(probes, Repertoire::FinePrint), (corners, Repertoire::Corners), (races, Repertoire::Races)];
+        let Extras { crowd, probes, corners, races, stores, .. } = self.extras;
+        let scripts = [
+            (probes, Repertoire::FinePrint),
+            (corners, Repertoire::Corners),
+            (races, Repertoire::Races),
+            (stores, Repertoire::Stores),
+        ];
         let verified = self.verified.lock().unwrap();
         (scripts.into_iter().filter(|(is_played, _)| *is_played).flat_map(|(_, it)| it.promises()))
             .chain([Promise::UnlinkedOpen, Promise::FreshMapping, Promise::Sparse, Promise::WholeWrite])

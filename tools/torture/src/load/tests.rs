@@ -22,7 +22,8 @@ fn rehearse(meddle: impl FnOnce(PathBuf)) -> Report {
     // Before Linux 6.13, two changes of a local directory may leave it the same mtime.
     let extras = Extras { library: true, deep_paths: true, ..Extras::default() };
     let (load, batches) = Load::new(NODES, 1, Clock::start(), extras);
-    let mount = |node| Mount { node, life: LifeId(node as u32), dir: dir.path().into() };
+    let mount =
+        |node| Mount { node, life: LifeId(node as u32), dir: dir.path().into(), takes_stores: node != 1 };
     fs::create_dir(mount(0).root()).unwrap();
     (0..NODES).for_each(|node| load.set_mount(node, Some(mount(node))));
     load.errand(&mount(0), Client::populate).receiver.recv().unwrap();

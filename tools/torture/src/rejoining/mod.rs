@@ -134,7 +134,7 @@ impl Run<'_> {
             // An odd-numbered node comes back on the port that it had.
             let listen = format!("{}:{}", address(node), node % 2 * 7260);
             self.nodes.push(self.cluster.start_node(&url, &self.root(node), &name, &name, |command| {
-                command.args(["--rejoin", "--listen", &listen]).args(&self.options.mount_args);
+                self.options.adjust_mount(node, command.args(["--rejoin", "--listen", &listen]));
             })?);
         }
         (0..nodes).try_for_each(|node| self.await_lives(node, 1))?;
@@ -205,7 +205,11 @@ impl Run<'_> {
     fn keep_running_jobs(&self, node: usize) -> Result<()> {
         while !self.is_over() {
             let number = self.jobs_begun.fetch_add(1, Relaxed);
-            let kind = [Kind::Locker, Kind::Mapper].get(number % 20).copied().unwrap_or(Kind::Render);
+            let kind = match number % 20 {
+                0 => Kind::Locker,
+                1 if self.options.writable_mappings.contains(node) => Kind::Mapper,
+                _ => Kind::Render,
+            };
             let (name, began) = (format!("job{number}"), Instant::now());
             let job = Job { name: name.clone(), kind, root: self.root(node), clock: self.dir.join("clock") };
             let mut command = Command::new("/proc/self/exe");

@@ -31,9 +31,10 @@ impl Rig {
         let (url, name) = (self.url_for(node), format!("node{node}"));
         let process = self.cluster.start_node(&url, &dir, &name, &self.timeline.name(life), |command| {
             command.args(["--listen", &format!("{}:{port}", network::address(node))]);
-            command.args(&self.options.mount_args);
+            self.options.adjust_mount(node, command);
         })?;
-        self.running.insert(life, Node::new(Mount { node, life, dir }, process));
+        let takes_stores = self.options.writable_mappings.contains(node);
+        self.running.insert(life, Node::new(Mount { node, life, dir, takes_stores }, process));
         Ok(life)
     }
 

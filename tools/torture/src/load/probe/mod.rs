@@ -64,9 +64,10 @@ const CORNERS: [(Promise, Script); 7] = [
     (Promise::Spelling, spelling::play),
 ];
 
-const RACES: [(Promise, Script); 8] = [
-    (Promise::SharedPage, pages::share),
-    (Promise::FreshStore, pages::take_turns),
+const STORES: [(Promise, Script); 2] =
+    [(Promise::SharedPage, pages::share), (Promise::FreshStore, pages::take_turns)];
+
+const RACES: [(Promise, Script); 6] = [
     (Promise::FreshSize, sizes::follow),
     (Promise::OneWinner, claims::rename),
     (Promise::PresentOwner, privileges::present_owner),
@@ -81,6 +82,8 @@ pub enum Repertoire {
     FinePrint,
     Corners,
     Races,
+    /// Only for a client that [takes stores](super::Mount::takes_stores).
+    Stores,
 }
 
 impl Repertoire {
@@ -89,6 +92,7 @@ impl Repertoire {
             Self::FinePrint => &FINE_PRINT,
             Self::Corners => &CORNERS,
             Self::Races => &RACES,
+            Self::Stores => &STORES,
         }
     }
 
@@ -245,7 +249,7 @@ mod tests {
     fn play(script: Script, seed: u64, names: [&str; 2], mapper: Option<&Mapper>) -> Played {
         let top = tempfile::tempdir_in("/dev/shm").unwrap();
         let (load, _batches) = Load::new(1, seed, Clock::start(), Extras::default());
-        let mount = Mount { node: 0, life: LifeId(0), dir: top.path().into() };
+        let mount = Mount { node: 0, life: LifeId(0), dir: top.path().into(), takes_stores: true };
         load.set_mount(0, Some(mount.clone()));
         let prepare = |dir: &Path| {
             fs::create_dir_all(dir).unwrap();
@@ -292,7 +296,7 @@ mod tests {
             // The mapper would keep other tests' files open.
             crate::sys::leave_shared_descriptors().unwrap();
             let mapper = Some(&Mapper::new().unwrap());
-            for (promise, script) in RACES {
+            for (promise, script) in RACES.into_iter().chain(STORES) {
                 (0..10).for_each(|seed| play(script, seed, ["a", "a"], mapper).unwrap());
                 let catches =
                     |seed: &u64| matches!(play(script, *seed, ["a", "b"], mapper), Err(Halt::Wrong(_)));

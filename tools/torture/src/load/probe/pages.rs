@@ -1,4 +1,6 @@
 //! A store to a shared mapping is a write like any other, through either of a file's two names.
+//!
+//! Side 0 allows writable mappings. Side 1 may not, and then only loads from its own.
 
 use std::fs::File;
 use std::io;
@@ -52,11 +54,14 @@ impl Probe<'_> {
 
     fn hold(&mut self, side: usize) -> Played<Hold> {
         let name = NAMES[self.rng().random_range(0..2)];
-        let other = &self.sides[1 - side].0;
-        let sync = Chore::SyncBeside { mapper: other.life, opened: other.load.clock.now() };
+        let sync = self.sides[1 - side].0.sync_beside();
         let file =
             self.call(side, &format!("open and map {name}"), |dir| open_at(dir, name, OFlags::RDWR))?;
-        Ok(Hold { side, mapping: self.map(side, &file)?, file, sync })
+        let reader = match self.sides[side].0.takes_stores {
+            true => None,
+            false => Some(self.call(side, "open to read", |dir| open_at(dir, name, OFlags::RDONLY))?),
+        };
+        Ok(Hold { side, mapping: self.map(side, reader.as_ref().unwrap_or(&file))?, file, sync })
     }
 }
 
@@ -67,7 +72,8 @@ pub fn share(probe: &mut Probe) -> Played {
     const STORES: u8 = 2;
     probe.fill_and_link()?;
     let sides = [0, probe.rng().random_range(0..2), 1];
-    let roles = [STORES, WRITES, probe.rng().random_range(READS..=STORES)];
+    let most = if probe.sides[1].0.takes_stores { STORES } else { WRITES };
+    let roles = [STORES, WRITES, probe.rng().random_range(READS..=most)];
     let holds = [probe.hold(sides[0])?, probe.hold(sides[1])?, probe.hold(sides[2])?];
     probe.race(&format!("each sets its bytes to its role, of {roles:?}"), &sides, |racer| {
         let (Hold { file, mapping, sync, .. }, role) = (&holds[racer.index], roles[racer.index]);
@@ -91,9 +97,10 @@ pub fn share(probe: &mut Probe) -> Played {
 pub fn take_turns(probe: &mut Probe) -> Played {
     probe.fill_and_link()?;
     let holds = [probe.hold(0)?, probe.hold(0)?, probe.hold(1)?];
+    let storers = 2 + usize::from(probe.sides[1].0.takes_stores);
     for turn in 1..=2 * TURNS as u8 {
         let rng = probe.rng();
-        let (storer, way) = (rng.random_range(0..3), rng.random_range(0..3));
+        let (storer, way) = (rng.random_range(0..storers), rng.random_range(0..3));
         let (storer, looker) = (&holds[storer], &holds[(storer + rng.random_range(1..3)) % 3]);
         let client = &mut probe.sides[storer.side].0;
         probe.story.push(format!("node{}: store {turn}", client.node));

@@ -45,7 +45,10 @@ pub fn follow(probe: &mut Probe) -> Played {
                 output.set_len((pages * PAGE_BYTES) as u64)
             })?;
         }
-        let got = if access == OFlags::RDWR && !due.is_empty() && probe.rng().random_ratio(1, 4) {
+        let got = if access == probe.sides[reader].0.access_to_map()
+            && !due.is_empty()
+            && probe.rng().random_ratio(1, 4)
+        {
             let mapping = probe.map(reader, &input)?;
             probe.load(reader, &mapping, pages * PAGE_BYTES)?.into_iter().skip(offset as usize).collect()
         } else {
