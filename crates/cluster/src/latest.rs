@@ -122,6 +122,7 @@ impl<T> Follower<T> {
     }
 
     /// Waits for a value that has not been seen, which then counts as seen. It fails once none can come.
+    #[allmend_env::boxed]
     pub async fn changed(&mut self) -> Result<(), Ended> {
         let (shared, seen) = (&*self.shared, &mut self.seen);
         let place = Place::among(&shared.waiters);

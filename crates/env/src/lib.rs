@@ -20,6 +20,7 @@ mod time;
 mod turns;
 
 pub use alarm::{Alarm, sleep_until_exactly};
+pub use allmend_boxed::boxed;
 pub use faults::{Bug, failpoint, planted, reached};
 #[cfg(feature = "faults")]
 pub use known_bugs::{known_bug, known_race, skipped};

@@ -69,18 +69,23 @@ impl<T> Future for Task<T> {
 /// Starts a task on this node. If it panics, the process aborts: a node with a broken invariant stops,
 /// and the others recover it.
 pub fn spawn<T: 'static>(future: impl Future<Output = T> + 'static) -> Task<T> {
+    spawn_boxed(Box::pin(future))
+}
+
+/// The box hides the future's type, so that tokio's machinery is not compiled again for each kind of task.
+#[inline(never)]
+fn spawn_boxed<T: 'static>(mut future: Pin<Box<dyn Future<Output = T>>>) -> Task<T> {
     #[cfg(feature = "sim")]
     if crate::sim::is_running() {
         return crate::sim::spawn_here(future);
     }
     if critical_path::is_enabled() {
-        let task = critical_path::carry(Box::pin(future));
-        return Task(Backend::Real(tokio::task::spawn_local(abort_on_panic(Box::pin(task)))));
+        future = Box::pin(critical_path::carry(future));
     }
-    if cfg!(panic = "abort") {
-        return Task(Backend::Real(tokio::task::spawn_local(future)));
+    if cfg!(panic = "unwind") {
+        future = Box::pin(abort_on_panic(future));
     }
-    Task(Backend::Real(tokio::task::spawn_local(abort_on_panic(Box::pin(future)))))
+    Task(Backend::Real(tokio::task::spawn_local(future)))
 }
 
 fn abort_on_panic<F: Future + Unpin>(mut future: F) -> impl Future<Output = F::Output> {

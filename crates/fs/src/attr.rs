@@ -37,6 +37,7 @@ impl Question for Stat {
 
 impl Fs {
     /// The attributes of `file`.
+    #[allmend_env::boxed]
     pub async fn getattr(&self, file: FileId) -> Result<Attr> {
         // Its times tell whether any of its names has changed.
         if file.is_directory() {
@@ -47,6 +48,7 @@ impl Fs {
     }
 
     /// [`Fs::getattr`], if nobody will be shown the times or the count of links.
+    #[allmend_env::boxed]
     pub async fn getattr_for_check(&self, file: FileId) -> Result<Attr> {
         self.stat(file).await.map(|(attr, _)| attr)
     }
@@ -63,6 +65,7 @@ impl Fs {
     }
 
     /// [`Fs::getattr`], after which this node has the lock.
+    #[allmend_env::boxed]
     pub async fn getattr_locked(&self, file: FileId, exclusively: bool) -> Result<Attr> {
         Ok(match exclusively {
             true => self.attr(&*self.exclusive(file).await?),
@@ -87,6 +90,7 @@ impl Fs {
     }
 
     /// The fields of the inode of `file`. This leaves an owned directory's lock where it is.
+    #[allmend_env::boxed]
     pub(crate) async fn fields(&self, file: FileId) -> Result<Fields> {
         let ask = async |provisional: &Provisional<'_>| match self.consult(provisional, file, &Stat).await? {
             Consulted::Here(locked) => Ok(locked.fields()),
@@ -118,11 +122,13 @@ impl Fs {
     }
 
     /// Changes the attributes of `file`, and returns them.
+    #[allmend_env::boxed]
     pub async fn setattr(&self, file: FileId, change: SetAttr) -> Result<Attr> {
         self.setattr_for(file, change, &Root).await
     }
 
     /// [`Fs::setattr`], for `caller`.
+    #[allmend_env::boxed]
     pub async fn setattr_for(&self, file: FileId, change: SetAttr, caller: &dyn Caller) -> Result<Attr> {
         let set = self.with_space(async |space| {
             let (locked, _access) = match change {

@@ -174,6 +174,7 @@ impl Fs {
     /// owner may still act on that node's requests.
     ///
     /// Returns whether the change may have been made, so that the call must not fail as if it had not.
+    #[allmend_env::boxed]
     pub async fn resume(&self, deed: &[u8]) -> Result<bool> {
         let landed = |files: Option<Renamed>| files.map_or(Deed::Nothing, Deed::Landed);
         let deed = match postcard::from_bytes(deed).unwrap_or(Deed::Unknown) {

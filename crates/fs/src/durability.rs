@@ -42,6 +42,7 @@ impl Fs {
 
     /// Makes the changes to `file` durable if another node has it open. An `fsync` there covers them, and nothing could tell
     /// it that they had died with this node.
+    #[allmend_env::boxed]
     pub async fn confirm_if_open_elsewhere(&self, file: FileId) -> Result<()> {
         if file.is_directory() || self.unconfirmed(file).is_none() {
             return Ok(());
@@ -51,6 +52,7 @@ impl Fs {
     }
 
     /// Returns once the writes to `file` so far are durable, or their loss is. It fails if the node has stopped.
+    #[allmend_env::boxed]
     pub async fn confirm_writes(&self, file: FileId) -> Result<()> {
         let written = self.write_back_if_buffered(file).await;
         self.commit_all().await?;

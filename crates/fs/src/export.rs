@@ -103,6 +103,7 @@ impl Fs {
 
     /// The file that now lives where `node_id` points, or [`Error::Stale`]. Only the generation can tell whether it
     /// is the one that a handle means. A right `guess` spares a read of the disk.
+    #[allmend_env::boxed]
     pub async fn find_by_node_id(&self, node_id: u64, guess: Option<FileId>) -> Result<Attr> {
         match self.find_by_near_id(node_id, guess).await {
             Err(Error::Stale) if node_id & FAR != 0 => self.find_by_near_id(flip_far(node_id), None).await,

@@ -12,6 +12,7 @@ use crate::{Caller, Error, Fs, Result};
 
 impl Fs {
     /// Gives `file` these `flags` and no others. False if the volume lacks the feature.
+    #[allmend_env::boxed]
     pub async fn set_flags_for(&self, file: FileId, flags: FileFlags, caller: &dyn Caller) -> Result<bool> {
         if !self.cluster.has_feature(Feature::FileFlags) {
             return Ok(flags.is_empty());

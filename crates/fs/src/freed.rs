@@ -64,6 +64,7 @@ impl Fs {
     }
 
     /// How `file`, which has been freed, was at its end. `None` if no node remembers.
+    #[allmend_env::boxed]
     pub async fn last_attr(&self, file: FileId) -> Option<Attr> {
         let known = self.freed.table(file).get(&file).cloned();
         let fields = match known {

@@ -60,6 +60,7 @@ impl Interrupt {
     }
 
     /// Raises it, and returns once no other node may still make a change for the call.
+    #[allmend_env::boxed]
     pub async fn raise_and_wait(&self) {
         self.raise();
         while self.0.entrusted.get() > 0 {

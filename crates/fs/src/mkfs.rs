@@ -15,6 +15,7 @@ use crate::{VolumeError, occupant};
 const WRITE_BLOCKS_MAX: usize = 256;
 
 /// The superblock of the volume on `disk`.
+#[allmend_env::boxed]
 pub async fn read_superblock(disk: &Disk) -> Result<Superblock, VolumeError> {
     let superblock = read_either_place(disk).await?;
     let fits = || superblock.blocks <= disk.capacity_bytes() / BLOCK_BYTES as u64;
@@ -25,6 +26,7 @@ pub async fn read_superblock(disk: &Disk) -> Result<Superblock, VolumeError> {
 }
 
 /// Reads the superblock from sector 0, or else from the stand-in that a repair has set up. The disk may be too small for it.
+#[allmend_env::boxed]
 pub async fn read_either_place(disk: &Disk) -> Result<Superblock, VolumeError> {
     // Twice, so that no mount has to outwait a sector that has been given up.
     for patience in [Duration::ZERO, READ_PATIENCE] {
@@ -54,11 +56,13 @@ async fn read_sector(disk: &Disk, offset: u64, patience: Duration) -> Result<Opt
 
 /// Makes an empty volume on `disk`, which must be able to fence and must not be in use. Whatever
 /// is there already is destroyed only if `force` is set.
+#[allmend_env::boxed]
 pub async fn mkfs(disk: &Disk, plan: Plan, force: bool) -> Result<Superblock, VolumeError> {
     mkfs_for(disk, plan, force, (0, 0)).await
 }
 
 /// Like [`mkfs`], but the root directory belongs to this user and group.
+#[allmend_env::boxed]
 pub async fn mkfs_for(
     disk: &Disk,
     plan: Plan,
@@ -101,6 +105,7 @@ pub async fn mkfs_for(
 }
 
 /// See [`allmend_cluster::check_all_have_ended`]. The disk may hold anything.
+#[allmend_env::boxed]
 pub async fn refuse_silent_nodes(disk: &Disk) -> Result<(), VolumeError> {
     let superblock = read_either_place(disk).await.ok();
     let planned = || Superblock::plan(disk.capacity_bytes(), Plan::default(), env::random).ok();
@@ -109,6 +114,7 @@ pub async fn refuse_silent_nodes(disk: &Disk) -> Result<(), VolumeError> {
 }
 
 /// What `disk` holds that `mkfs` would destroy only by force, in words. It fails if nodes are running there.
+#[allmend_env::boxed]
 pub async fn find_occupant(disk: &Disk) -> Result<Option<&'static str>, VolumeError> {
     let layout = Superblock::plan(disk.capacity_bytes(), Plan::default(), env::random)?;
     allmend_cluster::check_nobody_beats(disk, &layout).await?;

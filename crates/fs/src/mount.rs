@@ -64,6 +64,7 @@ pub(crate) struct Life {
 
 impl Fs {
     /// Joins the cluster of the volume on `disk`, recovering first whatever stands in the way.
+    #[allmend_env::boxed]
     pub async fn mount(disk: Disk, config: Config) -> Result<Rc<Self>, VolumeError> {
         let superblock = read_superblock(&disk).await?;
         // Whether a repair is still running shows only in joining, which replays nothing while the mark stands.
@@ -208,6 +209,7 @@ impl Fs {
     /// Leaves cleanly, with nothing to replay. No call may be running or made afterwards.
     ///
     /// Background work ends first, and the search for space last, since all else may be waiting for that.
+    #[allmend_env::boxed]
     pub async fn unmount(&self) -> Result<()> {
         let unmount = async {
             self.outlast_trusts().await;
@@ -270,6 +272,7 @@ impl Fs {
     }
 
     /// Waits until this node is no longer a member. Every call fails from then on.
+    #[allmend_env::boxed]
     pub async fn stopped(&self) -> Stopped {
         self.cluster.stopped().await
     }

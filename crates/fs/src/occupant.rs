@@ -31,6 +31,7 @@ const MARKS: [(&str, usize, &[u8]); 13] = [
 const MARKED_BYTES: usize = 1024 * KIB + BLOCK_BYTES;
 
 /// What `disk` holds, in words, if anything. `layout` is that of any volume.
+#[allmend_env::boxed]
 pub async fn find(disk: &Disk, layout: &Superblock) -> Result<Option<&'static str>, allmend_device::Error> {
     let start = disk.read(0, MARKED_BYTES).await?;
     let is_ours = |block: &[u8]| Superblock::decode(block) != Err(SuperblockError::NotAllmend);

@@ -81,6 +81,7 @@ impl Fs {
     }
 
     /// Pins [`Lock::Pages`] for `file`.
+    #[allmend_env::boxed]
     pub async fn pin_pages(&self, file: FileId) -> Result<PagesPin> {
         let guard = self.take_lock(Lock::Pages(file.block()).key(), Mode::Shared).await?;
         Ok(PagesPin { pin: guard.pin(), locks: self.locks.clone() })

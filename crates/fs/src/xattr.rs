@@ -66,11 +66,13 @@ impl Question for ListXattrs {
 
 impl Fs {
     /// The value of the attribute `name` of `file`.
+    #[allmend_env::boxed]
     pub async fn getxattr(&self, file: FileId, name: &[u8]) -> Result<Vec<u8>> {
         self.getxattr_for(file, name, &Root).await
     }
 
     /// [`Fs::getxattr`], for `caller`.
+    #[allmend_env::boxed]
     pub async fn getxattr_for(&self, file: FileId, name: &[u8], caller: &dyn Caller) -> Result<Vec<u8>> {
         if name == acl::ACCESS {
             return self.permissions(file).await?.acl.map(Vec::from).ok_or(Error::NoAttribute);
@@ -84,6 +86,7 @@ impl Fs {
     }
 
     /// The names of the attributes of `file`.
+    #[allmend_env::boxed]
     pub async fn listxattr(&self, file: FileId) -> Result<Vec<Vec<u8>>> {
         let list = async || match file.is_directory() {
             true => ListXattrs.answer(self, &self.shared(file).await?).await,
@@ -104,11 +107,13 @@ impl Fs {
     }
 
     /// Sets the attribute `name` of `file`. An access ACL also sets the permissions.
+    #[allmend_env::boxed]
     pub async fn setxattr(&self, file: FileId, name: &[u8], value: &[u8], rule: SetXattr) -> Result<()> {
         self.setxattr_for(file, name, value, rule, &Root).await
     }
 
     /// [`Fs::setxattr`], for `caller`.
+    #[allmend_env::boxed]
     pub async fn setxattr_for(
         &self,
         file: FileId,
@@ -146,11 +151,13 @@ impl Fs {
     }
 
     /// Removes the attribute `name` of `file`.
+    #[allmend_env::boxed]
     pub async fn removexattr(&self, file: FileId, name: &[u8]) -> Result<()> {
         self.removexattr_for(file, name, &Root).await
     }
 
     /// [`Fs::removexattr`], for `caller`.
+    #[allmend_env::boxed]
     pub async fn removexattr_for(&self, file: FileId, name: &[u8], caller: &dyn Caller) -> Result<()> {
         let is_acl = matches!(name, acl::ACCESS | acl::DEFAULT);
         self.change_xattr(file, name, caller, async |edit, _| {

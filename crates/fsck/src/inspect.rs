@@ -41,6 +41,7 @@ pub enum Target {
 }
 
 /// Describes `target` to `out`.
+#[allmend_env::boxed]
 pub async fn inspect(disk: &Disk, target: Target, out: &mut dyn Write) -> Result<()> {
     let unreadable = std::rc::Rc::<crate::Unreadable>::default();
     let superblock = superblock::find(disk, None, &unreadable).await?.superblock;

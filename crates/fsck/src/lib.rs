@@ -174,6 +174,7 @@ impl Options {
 /// Checks the volume on `disk`, which must be a session that has never registered.
 ///
 /// It fails if a node has the volume mounted, and no node can mount it meanwhile.
+#[allmend_env::boxed]
 pub async fn check(disk: &Disk, options: Options) -> Result<Report> {
     let unreadable = Rc::new(Unreadable::new(options.lost_sectors.clone()));
     let found = match (superblock::find(disk, options.old_disk_bytes, &unreadable).await, options.volume) {

@@ -40,6 +40,7 @@ impl Checker {
     }
 
     /// The inode of `file` as the disk has it, or what is wrong with that.
+    #[allmend_env::boxed]
     pub async fn inode(&self, file: FileId) -> Result<Result<Block, Findings>> {
         let mut findings = Findings::default();
         if file != self.0.superblock.root() && self.0.superblock.group_of(file.block().into()).is_none() {
@@ -53,6 +54,7 @@ impl Checker {
     }
 
     /// Whether the block of `file` cannot be read, or looks like metadata and is none. A deletion leaves neither.
+    #[allmend_env::boxed]
     pub async fn has_spoilt_inode(&self, file: FileId) -> Result<bool> {
         let (addr, superblock) = (file.block(), &self.0.superblock);
         if superblock.group_of(addr.into()).is_none() {
@@ -67,6 +69,7 @@ impl Checker {
     }
 
     /// Checks that the disk has `inode`, and that the tree below it is sound and agrees with it.
+    #[allmend_env::boxed]
     pub async fn metadata(&self, inode: &Block) -> Result<Metadata> {
         let (file, superblock) = (inode.owner().as_file(), &self.0.superblock);
         let mut findings = match self.inode(file).await? {
@@ -96,6 +99,7 @@ impl Checker {
     }
 
     /// The first run within `extents`, which are in order, that a sound bitmap has as free.
+    #[allmend_env::boxed]
     pub async fn first_marked_free(&self, extents: &[Extent]) -> Result<Option<Extent>> {
         let superblock = &self.0.superblock;
         let mut last = None;
@@ -118,11 +122,13 @@ impl Checker {
     }
 
     /// Reads up to `blocks` of the written blocks of a file, from its block number `from` on.
+    #[allmend_env::boxed]
     pub async fn data(&self, inode: &Block, from: u64, blocks: u64) -> Result<Data> {
         data::check_part(&self.0, inode, from, blocks, data::Reader::Scrub).await
     }
 
     /// Checks a group's header against its bitmaps. Also says how many blocks that read.
+    #[allmend_env::boxed]
     pub async fn group(&self, id: GroupId) -> Result<(Findings, u64)> {
         let header = self.0.fetch_one(self.0.superblock.group_header(id)).await?;
         let group = bitmaps::read_group(&self.0, &[], id, header).await?;
@@ -132,6 +138,7 @@ impl Checker {
     }
 
     /// Checks that the records of the quota file with this `inode` make sense.
+    #[allmend_env::boxed]
     pub async fn quota_records(&self, inode: &Block) -> Result<Findings> {
         let mut findings = Findings::default();
         if Quotas::read(&self.0, inode).await?.is_none() {
@@ -141,21 +148,25 @@ impl Checker {
     }
 
     /// For each page of counters in the quota file with this `inode`, where it lies, by slot.
+    #[allmend_env::boxed]
     pub async fn counter_pages(&self, inode: &Block) -> Result<Vec<Vec<BlockAddr>>> {
         Ok(Quotas::read(&self.0, inode).await?.unwrap_or_default().pages)
     }
 
     /// Checks the ledger of `slot`, and its `counters`. Its tenant need not be at rest. `None` if it cannot be told yet.
+    #[allmend_env::boxed]
     pub async fn slot(&self, slot: Slot, counters: &[BlockAddr]) -> Result<Option<Findings>> {
         slot_pages::check(&self.0, slot, counters).await
     }
 
     /// Checks the view, the table of bad sectors, the keepers' records, and each slot's control sector and journal head.
+    #[allmend_env::boxed]
     pub async fn coordination(&self) -> Result<Findings> {
         coordination::check(&self.0).await
     }
 
     /// Checks that the superblock and its copy can be read, and agree.
+    #[allmend_env::boxed]
     pub async fn superblock(&self) -> Result<Findings> {
         let mut findings = Findings::default();
         // Another node may have grown the volume since this one last asked.

@@ -29,6 +29,7 @@ impl Found {
     }
 }
 
+#[allmend_env::boxed]
 pub(crate) async fn find(disk: &Disk, old_disk_bytes: Option<u64>, unreadable: &Unreadable) -> Result<Found> {
     let blocks = disk.capacity_bytes() / BLOCK_BYTES as u64;
     let end = old_disk_bytes.map_or(blocks, |bytes| blocks.min(bytes / BLOCK_BYTES as u64));

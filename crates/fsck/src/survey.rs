@@ -32,6 +32,7 @@ pub(crate) struct Survey {
 }
 
 impl Survey {
+    #[allmend_env::boxed]
     pub async fn take(volume: &Volume, options: &Options) -> Result<Self> {
         Self::take_from(Census::with_root(&volume.superblock), volume, options).await
     }

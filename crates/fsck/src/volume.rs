@@ -73,6 +73,7 @@ impl Volume {
     }
 
     /// The block at `addr`, which must lie within the volume.
+    #[allmend_env::boxed]
     pub async fn fetch_one(&self, addr: BlockAddr) -> Result<Fetched> {
         let read = self.read(addr.offset(), BLOCK_BYTES, |bytes| self.verify(bytes, addr).is_ok()).await?;
         if read.unreadable.is_empty() {

@@ -108,6 +108,7 @@ impl Default for Options {
 
 /// Logs in through each of the URL's portals, and through any further target port that the target names.
 /// It fails fast if none of the URL's can be reached. From then on, each is tried for ever.
+#[allmend_env::boxed]
 pub async fn connect(url: &Url, options: Options) -> Result<Disk> {
     Ok(Rc::new(open(url, options).await?))
 }

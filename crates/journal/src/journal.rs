@@ -59,6 +59,7 @@ impl Drop for Handle {
 
 impl Journal {
     /// Starts an empty journal in the slot of `me`, whose earlier one must be closed or replayed.
+    #[allmend_env::boxed]
     pub async fn open(
         disk: RemappedDisk,
         superblock: Superblock,
@@ -88,6 +89,7 @@ impl Journal {
 
     /// Waits until a transaction of the largest size fits. This needs nothing but the disk, so locks may be
     /// held.
+    #[allmend_env::boxed]
     pub async fn room(&self) -> Result<Room> {
         let shared = self.shared();
         let settled = |state: &mut State| {
@@ -158,6 +160,7 @@ impl Journal {
     }
 
     /// Commits the transactions up to `lsn` without delay, and waits until they are durable.
+    #[allmend_env::boxed]
     pub async fn durable(&self, lsn: Lsn) -> Result<()> {
         let shared = self.shared();
         assert!(lsn <= self.last(), "{lsn:?} is not a transaction of this journal");
@@ -169,6 +172,7 @@ impl Journal {
 
     /// Waits until the blocks forgotten up to `lsn` may be reused: no crash can bring them back, and no
     /// write of this journal can land on them.
+    #[allmend_env::boxed]
     pub async fn settled(&self, lsn: Lsn) -> Result<()> {
         self.durable(lsn).await?;
         self.shared().until(&self.shared().went_home, |state| !state.dirty.is_writing_forgotten(lsn)).await
@@ -180,11 +184,13 @@ impl Journal {
     }
 
     /// Waits for that, without hurrying it.
+    #[allmend_env::boxed]
     pub async fn checkpointed(&self, lsn: Lsn) -> Result<()> {
         self.shared().until(&self.shared().made_room, |state| state.checkpointed_lsn >= lsn).await
     }
 
     /// Brings it about without delay.
+    #[allmend_env::boxed]
     pub async fn checkpoint(&self, lsn: Lsn) -> Result<()> {
         let shared = self.shared();
         assert!(lsn <= self.last(), "{lsn:?} is not a transaction of this journal");
@@ -195,11 +201,13 @@ impl Journal {
     }
 
     /// Commits the changes to `owner`'s blocks and writes them home. A replay may still write them again.
+    #[allmend_env::boxed]
     pub async fn write_home(&self, owner: Owner) -> Result<()> {
         self.shared().write_home(owner).await.map(drop)
     }
 
     /// Like [`Journal::write_home`], and no replay will touch those blocks: another node may now change them.
+    #[allmend_env::boxed]
     pub async fn release(&self, owner: Owner) -> Result<()> {
         self.shared().release(owner).await
     }
@@ -225,6 +233,7 @@ impl Journal {
 
     /// Waits until the reserve covers `bytes` of file data, which the caller wants to accept before it writes them. This
     /// needs nothing but the disk, so locks may be held.
+    #[allmend_env::boxed]
     pub async fn cover(&self, bytes: u64) -> Result<Cover> {
         self.shared().promise(bytes).await
     }
@@ -241,6 +250,7 @@ impl Journal {
     }
 
     /// Waits until [`Journal::is_disk_full`].
+    #[allmend_env::boxed]
     pub async fn disk_full(&self) {
         while !self.is_disk_full() {
             self.shared().found_full.notified().await;
@@ -248,6 +258,7 @@ impl Journal {
     }
 
     /// Waits until the disk is full and the reserve used up, so that the journal waits for room. It is for one task.
+    #[allmend_env::boxed]
     pub async fn starved(&self) {
         self.shared().starved.notified().await;
     }
@@ -270,11 +281,13 @@ impl Journal {
 
     /// Lets a thin disk have back some of the ring that holds no commit, and says how many bytes.
     /// If it is cancelled, the journal can only be closed.
+    #[allmend_env::boxed]
     pub async fn unmap_spent(&self) -> Result<u64> {
         self.shared().unmap_spent().await
     }
 
     /// Refuses further transactions, writes everything home and leaves nothing to replay.
+    #[allmend_env::boxed]
     pub async fn close(&self) -> Result<()> {
         let shared = self.shared();
         if self.state().phase == Phase::Open {
@@ -286,6 +299,7 @@ impl Journal {
 
     /// Waits until the journal fails, because the node is fenced or the disk cannot be written. Every call
     /// fails from then on.
+    #[allmend_env::boxed]
     pub async fn failed(&self) -> Error {
         let never = self.shared().until(&self.shared().failed, |_| false).await;
         never.expect_err("only a failure ends this wait")

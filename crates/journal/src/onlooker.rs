@@ -32,6 +32,7 @@ pub struct Onlooker {
 
 impl Onlooker {
     /// Looks at the journal of `writer`. After an `earlier` look it reads only what is new.
+    #[allmend_env::boxed]
     pub async fn look(
         disk: &Disk,
         superblock: &Superblock,

@@ -34,12 +34,14 @@ pub struct Replayed {
 
 /// Replays the journal of a fenced node. When it returns, the result is durable and the journal is closed.
 /// The caller holds the slot's lock.
+#[allmend_env::boxed]
 pub async fn replay(disk: &Disk, superblock: &Superblock, fenced: &Fenced) -> Result<Replayed> {
     let node = fenced.node();
     replay_if(disk, superblock, node.slot, |writer| writer == node).await
 }
 
 /// Replays whatever the journal of `slot` holds. It is for `fsck`, which must have the volume to itself.
+#[allmend_env::boxed]
 pub async fn replay_offline(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<Replayed> {
     replay_if(disk, superblock, slot, |_| true).await
 }

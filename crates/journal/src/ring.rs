@@ -74,6 +74,7 @@ impl Ring {
         Error::UnreadableEnd { slot: self.slot, offset: self.offset(position) }
     }
 
+    #[allmend_env::boxed]
     pub async fn read_head(&self) -> Result<Head> {
         self.find_head().await?.map_err(|_| Error::DamagedHead(self.slot))
     }
@@ -215,11 +216,13 @@ impl Ring {
 }
 
 /// Gives every slot of a new volume an empty journal. It writes two sectors for each.
+#[allmend_env::boxed]
 pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<()> {
     format_slots(disk, superblock, 0..superblock.slots).await
 }
 
 /// Gives an empty journal to each of `slots`, which nobody may have used.
+#[allmend_env::boxed]
 pub async fn format_slots(disk: &Disk, superblock: &Superblock, slots: Range<u16>) -> Result<()> {
     // A thin disk that has filled could not take the head's copy, and the slot would be of no use.
     for some in slots.clone().collect::<Vec<_>>().chunks(32) {
@@ -239,6 +242,7 @@ pub async fn format_slots(disk: &Disk, superblock: &Superblock, slots: Range<u16
 }
 
 /// Lets a thin disk have the ring of `slot`, if its journal is closed. The caller must keep nodes out of the slot.
+#[allmend_env::boxed]
 pub async fn unmap_if_closed(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<()> {
     let ring = Ring::private(disk, superblock, slot);
     match ring.find_head().await? {
@@ -251,6 +255,7 @@ pub async fn unmap_if_closed(disk: &Disk, superblock: &Superblock, slot: Slot) -
 }
 
 /// Closes the journal of `slot`, whatever it holds. It is for `fsck`, when a journal is damaged.
+#[allmend_env::boxed]
 pub async fn discard(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<()> {
     let (ring, head) =
         (Ring::private(disk, superblock, slot), Head::unused(superblock.volume, slot).encode());

@@ -32,6 +32,7 @@ pub struct Salvage {
 }
 
 /// Reads the journal of `slot`, past any damage. Without its head there is nothing. It writes nothing.
+#[allmend_env::boxed]
 pub async fn salvage(disk: &Disk, superblock: &Superblock, slot: Slot) -> Result<Salvage> {
     let ring = Ring::private(disk, superblock, slot);
     let (stamp, mut from) = match ring.find_head().await? {

@@ -16,6 +16,7 @@ pub struct Capacity {
 
 impl Capacity {
     /// Reads it from the disk alone. `None` if that fails.
+    #[allmend_env::boxed]
     pub async fn read(disk: &Disk) -> Option<Self> {
         let usage = allmend_fs::read_usage(disk).await?;
         let [size_bytes, free_bytes] =

@@ -31,6 +31,7 @@ pub struct Observer {
 
 impl Observer {
     /// Takes a first look, against which the next one's rates are measured.
+    #[allmend_env::boxed]
     pub async fn start(disk: Disk, superblock: Superblock) -> Result<Self, allmend_cluster::Error> {
         let status = allmend_cluster::status(&disk, &superblock).await?;
         let mut observer = Self { disk, superblock, status, answered: BTreeMap::new() };
@@ -39,6 +40,7 @@ impl Observer {
     }
 
     /// What is happening now, with rates since the last look.
+    #[allmend_env::boxed]
     pub async fn look(&mut self) -> Picture {
         let status = timeout(DISK_PATIENCE, allmend_cluster::status(&self.disk, &self.superblock)).await;
         let trouble = match status {

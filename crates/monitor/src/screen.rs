@@ -63,6 +63,7 @@ impl Screen {
     }
 
     /// Shows `picture` and follows the keys, until one of them says to quit. Cancel-safe.
+    #[allmend_env::boxed]
     pub async fn show(&mut self, picture: &Picture) -> io::Result<()> {
         loop {
             self.first_node = self.first_node.min(picture.nodes.len().saturating_sub(1));

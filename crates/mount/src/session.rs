@@ -72,6 +72,7 @@ impl Session {
     /// Mounts `fs` on `path`, in place of a dead mount if there is one. [`Session::serve`] must follow at once.
     ///
     /// With a `link` to a supervisor, the mount outlives this node.
+    #[allmend_env::boxed]
     pub async fn mount(
         fs: Rc<Fs>,
         path: &Path,
@@ -143,6 +144,7 @@ impl Session {
     /// Goes on with the mount of an earlier node. [`Session::serve`] must follow at once.
     ///
     /// If this fails or is cancelled, the mount waits for another successor, and this process must [exit](Link::exit).
+    #[allmend_env::boxed]
     pub async fn take_over(fs: Rc<Fs>, heir: Heir, options: &Options, link: Rc<Link>) -> io::Result<Self> {
         let _patience = fs.cluster().ask_for_patience().await;
         heir.keep_ends().await?;

@@ -45,6 +45,7 @@ const PAUSE: Duration = Duration::from_secs(1);
 const COUNT_PATIENCE: Duration = Duration::from_secs(1);
 
 /// Takes `step`, which was asked of the file `start`.
+#[allmend_env::boxed]
 pub async fn take_step(fs: &Fs, start: FileId, step: Step) -> Result<Outcome> {
     let superblock = fs.medium().1;
     let scrub = Scrub { fs, checker: RefCell::default(), blocks_read: 0.into(), blocks_unverified: 0.into() };

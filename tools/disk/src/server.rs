@@ -144,6 +144,7 @@ impl Server {
     }
 
     /// Makes durable all that has been written.
+    #[allmend_env::boxed]
     pub async fn flush(&self) -> io::Result<()> {
         self.target.medium.persist(0..self.target.medium.store.capacity_bytes()).await
     }

@@ -65,21 +65,25 @@ impl Specimen {
     }
 
     /// Opens a new session.
+    #[allmend_env::boxed]
     pub async fn connect(&self) -> Disk {
         connect(&self.disk).await
     }
 
     /// Runs `fsck`.
+    #[allmend_env::boxed]
     pub async fn check(&self) -> allmend_fsck::Result<Report> {
         allmend_fsck::check(&self.connect().await, Options::default()).await
     }
 
     /// Runs `fsck --data`.
+    #[allmend_env::boxed]
     pub async fn check_data(&self) -> allmend_fsck::Result<Report> {
         allmend_fsck::check(&self.connect().await, Options { data: true, ..Options::default() }).await
     }
 
     /// Runs `fsck --repair`, and gives up as lost the sectors that the disk is now set to fail.
+    #[allmend_env::boxed]
     pub async fn repair(&self) -> allmend_fsck::Result<Report> {
         let (bad, sector) = (self.disk.faults().bad_ranges, SECTOR_BYTES as u64);
         let lost = bad.iter().map(|bad| bad.offset / sector..=(bad.offset + bad.bytes - 1) / sector);
@@ -87,12 +91,14 @@ impl Specimen {
     }
 
     /// Runs `fsck --repair --lost-sectors`.
+    #[allmend_env::boxed]
     pub async fn repair_losing(&self, lost_sectors: Sectors) -> allmend_fsck::Result<Report> {
         let options = Options { repair: true, lost_sectors, ..Options::default() };
         allmend_fsck::check(&self.connect().await, options).await
     }
 
     /// Mounts it on the caller's host.
+    #[allmend_env::boxed]
     pub async fn mount(&self) -> Result<Rc<Fs>, VolumeError> {
         mount(&self.disk).await
     }

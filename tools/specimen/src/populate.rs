@@ -60,6 +60,7 @@ async fn make(fs: &Fs, dir: FileId, name: &str, kind: FileKind, target: &[u8]) -
 }
 
 /// Makes a durable file of `size` bytes that differ from those of other files.
+#[allmend_env::boxed]
 pub async fn write_file(fs: &Fs, dir: FileId, name: &str, size: usize) -> Result<(FileId, Handle)> {
     let new = NewFile::of(FileKind::Regular, 0o644);
     let (entry, handle) = fs.create(dir, name.as_bytes(), new, IfExists::Fail).await?;

@@ -52,6 +52,7 @@ async fn names(fs: &Fs, errors: &mut Vec<Error>) -> Vec<Name> {
 }
 
 /// Reads everything, and changes nothing.
+#[allmend_env::boxed]
 pub async fn read_tree(fs: &Fs) -> Result<Tree> {
     let (mut tree, mut errors) = (Tree::new(), Vec::new());
     for name in names(fs, &mut errors).await {
@@ -78,6 +79,7 @@ async fn look_at(fs: &Fs, name: &Name) -> Result<Seen> {
 
 /// Reads every file, changes it in every way and then deletes it. Returns the errors that it met, each with
 /// the file whose contents it was reading or changing, if any.
+#[allmend_env::boxed]
 pub async fn exercise(fs: &Fs) -> Vec<(Option<FileId>, Error)> {
     let (mut errors, mut of_contents) = (Vec::new(), Vec::new());
     let names = names(fs, &mut errors).await;

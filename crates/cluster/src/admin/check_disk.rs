@@ -30,6 +30,7 @@ impl Room {
 }
 
 /// What the disk says of itself. It only reads, and the volume may be mounted.
+#[allmend_env::boxed]
 pub async fn read_claims(disk: &Disk) -> Result<Vec<Finding>> {
     let has = disk.capabilities().await?;
     let finding = |(has, need)| match has {
@@ -46,6 +47,7 @@ pub async fn read_claims(disk: &Disk) -> Result<Vec<Finding>> {
 
 /// Fences a made-up node, and sees whether there is room for so many `nodes`. It leaves every sector, the keys and the
 /// reservation as they were. Nobody may be using the disk.
+#[allmend_env::boxed]
 pub async fn run_trials(disk: &Disk, nodes: usize) -> Result<(Vec<Finding>, Option<Room>)> {
     // A reservation that we took would last for as long as those keys do.
     let left = trial_keys::registered(disk).await?;
@@ -80,12 +82,14 @@ pub async fn run_trials(disk: &Disk, nodes: usize) -> Result<(Vec<Finding>, Opti
 }
 
 /// Fails, saying what is missing, unless the disk claims all that fencing and the slots need.
+#[allmend_env::boxed]
 pub async fn check_can_fence(disk: &Disk) -> Result<()> {
     refuse_if_unmet(&read_claims(disk).await?)
 }
 
 /// Fails, saying what is missing, unless a made-up node can be fenced. The caller has the reservation, and has found
 /// nobody else alive on the disk.
+#[allmend_env::boxed]
 pub async fn prove_can_fence(disk: &Disk) -> Result<()> {
     trial_keys::remove(disk).await?;
     let findings = disk.try_fence(trial_keys::draw().0, Doubt::WhatCanVary).await?;

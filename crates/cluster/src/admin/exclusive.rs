@@ -37,11 +37,13 @@ pub struct Exclusive {
 impl Exclusive {
     /// Registers `disk` and takes the volume, unless a node is alive on it. Nodes that died with it
     /// mounted are fenced. If the disk has lost its reservation, it gets a new one.
+    #[allmend_env::boxed]
     pub async fn take(disk: &Disk, superblock: &Superblock) -> Result<Self> {
         Self::hold(register(disk, superblock, NAME, Timing::default()).await?, Vec::new()).await
     }
 
     /// Like [`Self::take`], but a damaged view or control sector is rebuilt rather than an error.
+    #[allmend_env::boxed]
     pub async fn take_and_mend(disk: &Disk, superblock: &Superblock) -> Result<Self> {
         let mut mending = Mending::begin(disk, superblock).await?;
         mending.fence(superblock).await?;
@@ -86,6 +88,7 @@ impl Exclusive {
     }
 
     /// Recovers those nodes, as a mount would.
+    #[allmend_env::boxed]
     pub async fn recover(&mut self, replay: Replay) -> Result<()> {
         let one = |(node, silence): &(NodeId, Silence)| recover(&self.me, *node, silence.clone(), &replay);
         // Every replay runs to its end, so that no write is in flight when this returns.
@@ -96,6 +99,7 @@ impl Exclusive {
     }
 
     /// Lets nodes mount again. The session can no longer write.
+    #[allmend_env::boxed]
     pub async fn release(self) -> Result<()> {
         drop(self.witness);
         let me = &self.me;

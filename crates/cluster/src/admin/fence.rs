@@ -16,6 +16,7 @@ use crate::{Error, Result, Timing};
 ///
 /// `target` is a node's name, a slot's number, or an incarnation such as `3.7`. The members then
 /// recover it at once; if there are none, the next mount does.
+#[allmend_env::boxed]
 pub async fn fence_by_order(disk: &Disk, superblock: &Superblock, target: &str) -> Result<(NodeId, String)> {
     let (node, name) = find(slots::read_all(disk, superblock, Duration::ZERO).await?, target)?;
     let me = register(disk, superblock, "administrator", Timing::default()).await?;

@@ -54,6 +54,7 @@ type Examined = (Option<Roster>, Vec<(Slot, Option<Control>)>);
 
 impl Mending {
     /// Registers `disk` and looks for damage. If there is any, it fails if a node lives. It changes nothing.
+    #[allmend_env::boxed]
     pub async fn begin(disk: &Disk, superblock: &Superblock) -> Result<Self> {
         let key = register_among_the_dead(disk, superblock, Timing::default()).await?;
         let mut mending = Self {
@@ -94,6 +95,7 @@ impl Mending {
     }
 
     /// Fails if a node lives. It is quick if none has come since the last call.
+    #[allmend_env::boxed]
     pub async fn refuse_if_mounted(&mut self, superblock: &Superblock) -> Result<()> {
         let offsets = Vec::from_iter(superblock.possible_slots().map(|slot| superblock.control_offset(slot)));
         let tenancies = read_sectors(&self.disk, &offsets, Default::default()).await?.bytes;
@@ -105,6 +107,7 @@ impl Mending {
     }
 
     /// If there is damage, fences everybody and looks again. It rebuilds nothing yet.
+    #[allmend_env::boxed]
     pub async fn fence(&mut self, superblock: &Superblock) -> Result<()> {
         if self.damaged.is_some() {
             // From here on this key is the sentinel, and must stay whatever fails.
@@ -129,6 +132,7 @@ impl Mending {
     }
 
     /// Where those of the sectors to be rebuilt are that must be moved unless a write cures them.
+    #[allmend_env::boxed]
     pub async fn bad_sectors(&self, superblock: &Superblock) -> Result<Vec<u64>> {
         let places = |mended| match mended {
             Mended::Control(slot) => vec![superblock.control_offset(slot)],
@@ -142,6 +146,7 @@ impl Mending {
     }
 
     /// Rebuilds that, where `superblock` now has it, and takes the volume. It comes after [`Self::fence`].
+    #[allmend_env::boxed]
     pub async fn finish(self, superblock: &Superblock) -> Result<Exclusive> {
         let mended = self.plan();
         if let Some(examined) = self.damaged {

@@ -49,6 +49,7 @@ pub async fn take_blank_disk<E: From<Error>>(
 /// Fails if nodes are running on a volume whose superblock cannot be read.
 ///
 /// The tables that they keep writing have the same place on every volume, so any `layout` will do.
+#[allmend_env::boxed]
 pub async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> {
     // One is the sentinel. Further ones may only be those of nodes that died.
     if our_keys(disk).await?.len() <= 1 {
@@ -64,6 +65,7 @@ pub async fn check_nobody_beats(disk: &Disk, layout: &Superblock) -> Result<()> 
 /// volume, drop that and do not release it.
 ///
 /// [`Exclusive`]: crate::Exclusive
+#[allmend_env::boxed]
 pub async fn format_disk(disk: &Disk, superblock: &Superblock) -> Result<ReservationKey> {
     let sentinel = register_and_reserve(disk).await?;
     fence_all_but(disk, &[sentinel]).await?;

@@ -54,6 +54,7 @@ pub(crate) async fn refuse_if_alive(me: &Registrant, slot: Slot, control: &Contr
 }
 
 /// Fails with [`Error::Mounted`] if some slot has a tenant that lives. It only reads.
+#[allmend_env::boxed]
 pub async fn check_nobody_lives(disk: &Disk, superblock: &Superblock) -> Result<()> {
     let controls = slots::read_all(disk, superblock, Duration::ZERO).await?;
     let is_vacant = |control: &Control| control.tenant.as_ref().is_none_or(|tenant| tenant.fenced);
@@ -65,6 +66,7 @@ pub async fn check_nobody_lives(disk: &Disk, superblock: &Superblock) -> Result<
 
 /// Fails with [`Error::Silent`] if a node may still write, and nothing shows that it has ended: it may be paused, or out
 /// of reach. That is enough for a fence, which loses nothing, but not for a tool that destroys or disturbs. It only reads.
+#[allmend_env::boxed]
 pub async fn check_all_have_ended(
     disk: &Disk,
     layout: &Superblock,

@@ -97,6 +97,7 @@ pub enum SlotState {
 }
 
 /// Reads the state of the cluster. If any slot is taken this lasts a moment, to see who beats.
+#[allmend_env::boxed]
 pub async fn status(disk: &Disk, superblock: &Superblock) -> Result<Status> {
     let before = heartbeats(disk, superblock).await?;
     let mut controls = slots::read_all(disk, superblock, Duration::ZERO).await?;

@@ -89,6 +89,7 @@ impl Registrant {
     }
 
     /// False if the view has no room for it, or if it `needs_a_fence` that the disk could not prove.
+    #[allmend_env::boxed]
     async fn begin_bypass(&self, node: NodeId, needs_a_fence: bool) -> Result<bool> {
         // There is no way back to the sector, which might yet recover, so a disk without resets must not begin.
         if needs_a_fence && timeout(RESET_MAX, self.disk.drain()).await != Ok(Ok(())) {

@@ -17,6 +17,7 @@ pub struct LastBeat {
 
 impl LastBeat {
     /// Whether `disk` is in a state from before it. A sector that is damaged or has a later tenant proves nothing.
+    #[allmend_env::boxed]
     pub async fn is_undone(self, disk: &Disk, superblock: &Superblock) -> bool {
         let (NodeId { slot, generation }, volume) = (self.node, superblock.volume);
         let read = async |offset| disk.read(offset, SECTOR_BYTES).await.ok()?.first_chunk().copied();

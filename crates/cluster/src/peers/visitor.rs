@@ -24,6 +24,7 @@ pub struct Visit(Stream);
 
 impl Visit {
     /// Calls `node` at `address`. A node that is paused never answers, so put a time limit on it.
+    #[allmend_env::boxed]
     pub async fn open(volume: &Superblock, node: NodeId, address: SocketAddr) -> io::Result<Self> {
         Self::begin(net::connect(address, None).await?, volume, node).await
     }
@@ -41,6 +42,7 @@ impl Visit {
     }
 
     /// Asks whoever serves visitors on `channel`. If nobody does, the node hangs up.
+    #[allmend_env::boxed]
     pub async fn ask(&mut self, channel: Channel, question: &[u8]) -> io::Result<Bytes> {
         self.0.write_all(&[&[channel.0], &framed(question)[..]].concat()).await?;
         read_payload(&mut self.0).await

@@ -71,6 +71,7 @@ impl Fenced {
 }
 
 /// Fences `node` and records that in its slot. `None` if the incarnation is already over.
+#[allmend_env::boxed]
 pub(crate) async fn fence(me: &Registrant, node: NodeId) -> Result<Option<Fenced>> {
     let sole = Fencers::One(draw_note(me));
     let note = |tenant: &mut Tenant| {

@@ -45,6 +45,7 @@ pub(crate) enum Recovered {
 }
 
 /// Recovers `dead`, whose heartbeat the caller has watched stand still.
+#[allmend_env::boxed]
 pub(crate) async fn recover(
     me: &Rc<Registrant>,
     dead: NodeId,
@@ -117,6 +118,7 @@ async fn expire(me: &Registrant, fenced: &Fenced, silence: Silence, is_replayed:
 }
 
 /// Takes out of the view an incarnation whose generation has risen.
+#[allmend_env::boxed]
 async fn dismiss(me: &Registrant, dead: NodeId, outcome: Recovered) -> Result<Recovered> {
     me.petition(&[Petition::Remove(dead)]).await?;
     me.record_in_view(|roster| roster.remove(dead)).await?;

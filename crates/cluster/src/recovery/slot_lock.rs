@@ -36,6 +36,7 @@ pub(crate) enum Taking<'a> {
 }
 
 /// Takes the slot lock, from a dead recoverer if need be. A live one is left to its work.
+#[allmend_env::boxed]
 pub(crate) async fn take<'a>(me: &'a Registrant, fenced: &Fenced) -> Result<Taking<'a>> {
     let (dead, began) = (fenced.node(), me.clock.now());
     let mut displaced = None;

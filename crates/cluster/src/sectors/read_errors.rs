@@ -86,6 +86,7 @@ pub async fn read_around_errors(
 }
 
 /// Like [`read_around_errors`], for the sectors at `offsets` in that order. Neighbours share a read.
+#[allmend_env::boxed]
 pub async fn read_sectors(disk: &Disk, offsets: &[u64], patience: Duration) -> Result<Stretch> {
     let read = async |offset, len| disk.read(offset, len).await;
     let runs = offsets.chunk_by(|left, right| left + SECTOR_BYTES as u64 == *right);

@@ -109,12 +109,14 @@ impl RemappedDisk {
     }
 
     /// See [`Disk::unmap`]. A spare is never unmapped.
+    #[allmend_env::boxed]
     pub async fn unmap(&self, offset: u64, len: u64) -> Result<()> {
         let _unanswered = self.shared.unanswered.clone();
         self.disk.unmap(offset, len).await
     }
 
     /// Writes bytes that nobody will read, so that a thin disk maps their place. A bad sector is not worth a spare.
+    #[allmend_env::boxed]
     pub async fn map(&self, offset: u64, filler: Bytes) -> Result<()> {
         let _unanswered = self.shared.unanswered.clone();
         match self.disk.write(offset, filler).await {
@@ -124,6 +126,7 @@ impl RemappedDisk {
     }
 
     /// See [`Disk::read`].
+    #[allmend_env::boxed]
     pub async fn read(&self, offset: u64, len: usize) -> Result<Bytes> {
         let _unanswered = self.shared.unanswered.clone();
         let Some(pieces) = self.locate(offset, len).await? else { return self.disk.read(offset, len).await };
@@ -133,6 +136,7 @@ impl RemappedDisk {
     }
 
     /// See [`Disk::read_data`].
+    #[allmend_env::boxed]
     pub async fn read_data(&self, offset: u64, len: usize) -> Result<Bytes> {
         let _unanswered = self.shared.unanswered.clone();
         match self.locate(offset, len).await? {
@@ -142,6 +146,7 @@ impl RemappedDisk {
     }
 
     /// See [`Disk::write`]. It fails for a bad sector only if no spare can be had.
+    #[allmend_env::boxed]
     pub async fn write(&self, offset: u64, mut data: Bytes) -> Result<()> {
         let _unanswered = self.shared.unanswered.clone();
         let Some(pieces) = self.locate(offset, data.len()).await? else {
@@ -155,6 +160,7 @@ impl RemappedDisk {
 
     /// Like [`Self::write`], for bytes whose older version would pass for sound. It reads them back, and writes them again if
     /// the disk has lost the write. Sectors that go on losing it are replaced. Nobody else may be writing there.
+    #[allmend_env::boxed]
     pub async fn write_and_verify(&self, offset: u64, data: Bytes) -> Result<()> {
         for attempt in 1..=WRITE_ATTEMPTS + SPARE_ATTEMPTS {
             self.write(offset, data.clone()).await?;
@@ -205,6 +211,7 @@ impl RemappedDisk {
 
     /// Writes a place that could not be read. Spares replace the sectors that cannot be read even afterwards, as far
     /// as there are spares.
+    #[allmend_env::boxed]
     pub async fn write_readably(&self, offset: u64, data: Bytes) -> Result<()> {
         self.write(offset, data.clone()).await?;
         let read = async |offset, len| self.read(offset, len).await;
@@ -268,12 +275,14 @@ impl RemappedDisk {
     }
 
     /// Writes the table as it is, and its copy. It comes before the copy begins to count.
+    #[allmend_env::boxed]
     pub async fn write_both_tables(&self) -> Result<()> {
         self.edit(|_| ()).await?;
         self.shared.copy.renew(&self.disk, async || Ok(self.read_table().await?.0)).await
     }
 
     /// Gives the copy the entries that a dead node has made and not copied. It comes before that node's locks are let go.
+    #[allmend_env::boxed]
     pub async fn complete_copy(&self) -> Result<()> {
         self.locate(0, SECTOR_BYTES).await?;
         let entries = self.shared.table.borrow().entries.clone();

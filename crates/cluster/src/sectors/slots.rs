@@ -106,6 +106,7 @@ pub(crate) async fn read_durably(disk: &Disk, superblock: &Superblock) -> Result
 }
 
 /// The slots whose control sectors are damaged or unreadable. It only reads, and the volume may be mounted.
+#[allmend_env::boxed]
 pub async fn damaged_slots(disk: &Disk, superblock: &Superblock) -> Result<Vec<Slot>> {
     let controls = read_all(disk, superblock, READ_PATIENCE).await?;
     Ok(controls.into_iter().filter(|(_, control)| control.is_none()).map(|(slot, _)| slot).collect())

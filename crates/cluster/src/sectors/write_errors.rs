@@ -8,6 +8,7 @@ use crate::{Result, read_sectors};
 
 /// Those of the sectors at `offsets` that the disk reads and will not write. Each is swapped for itself, so this changes
 /// nothing, even on a mounted volume.
+#[allmend_env::boxed]
 pub async fn unwritable_sectors(disk: &Disk, offsets: &[u64]) -> Result<Vec<u64>> {
     let read = read_sectors(disk, offsets, Default::default()).await?;
     let probe =

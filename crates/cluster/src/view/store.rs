@@ -173,6 +173,7 @@ impl ViewStore {
     }
 
     /// Reads the view afresh. The head is enough if it lists every change since the copy held here.
+    #[allmend_env::boxed]
     pub async fn refresh(&self) -> Result<()> {
         let sent = now();
         let decode = |sectors: &[Sector]| Head::decode(&sectors[0], self.superblock.volume, 0);
@@ -186,6 +187,7 @@ impl ViewStore {
         Ok(())
     }
 
+    #[allmend_env::boxed]
     async fn refresh_with_pages(&self) -> Result<()> {
         let sent = now();
         let read = read(&self.disk, &self.superblock, Reading::Durable, self.patience.get()).await;
@@ -262,6 +264,7 @@ impl ViewStore {
     }
 
     /// Writes the view after `base`, as close to `wanted` as fits. False if another was first.
+    #[allmend_env::boxed]
     async fn step(&self, base: &Roster, wanted: Roster) -> Result<bool> {
         let differs = |(slot, entry): &(Slot, Entry)| base.entries[usize::from(slot.0)] != *entry;
         let mut changes: Vec<_> = (0..).map(Slot).zip(wanted.entries).filter(differs).collect();

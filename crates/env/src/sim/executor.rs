@@ -181,16 +181,19 @@ impl World {
 
 /// Runs every task until `main` is done.
 pub(super) fn run<F: Future>(main: F) -> F::Output {
-    let mut main = pin!(main);
+    let (mut main, mut output) = (pin!(main), None);
+    run_until(&mut |context| main.as_mut().poll(context).map(|done| output = Some(done)));
+    output.expect("main is done")
+}
+
+fn run_until(main: &mut dyn FnMut(&mut Context) -> Poll<()>) {
     let (main_id, main_waker) = with(|world| world.add_task(Host::MAIN));
     loop {
         let Turn { id, body, aborted } = with(World::next_turn);
         let Some((mut future, waker)) = body else {
-            if id == main_id
-                && let Poll::Ready(output) = main.as_mut().poll(&mut Context::from_waker(&main_waker))
-            {
+            if id == main_id && main(&mut Context::from_waker(&main_waker)).is_ready() {
                 with(|world| world.tasks.remove(id));
-                return output;
+                return;
             }
             continue;
         };
@@ -239,13 +242,13 @@ impl<T> Join<T> {
     }
 }
 
-pub(crate) fn spawn_here<T: 'static>(future: impl Future<Output = T> + 'static) -> Task<T> {
+pub(crate) fn spawn_here<T: 'static>(future: Pin<Box<dyn Future<Output = T>>>) -> Task<T> {
     spawn_on(Host::current(), future)
 }
 
-pub(super) fn spawn_on<T: 'static>(host: Host, future: impl Future<Output = T> + 'static) -> Task<T> {
+pub(super) fn spawn_on<T: 'static>(host: Host, future: Pin<Box<dyn Future<Output = T>>>) -> Task<T> {
     let outcome = Rc::new(Outcome { output: Cell::new(None), joiner: Cell::new(None) });
-    let (future, shared) = (Box::pin(future), outcome.clone());
+    let shared = outcome.clone();
     let mut body: Option<BoxedFuture> = Some(Box::pin(async move {
         shared.output.set(Some(future.await));
         if let Some(joiner) = shared.joiner.take() {

@@ -125,7 +125,7 @@ impl Host {
                 world.retransmit();
             }
         });
-        spawn_on(self, future)
+        spawn_on(self, Box::pin(future))
     }
 
     /// Calls `code` as if on this machine: with its clock, and spawning into its process.

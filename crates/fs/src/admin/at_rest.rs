@@ -28,6 +28,7 @@ impl Fs {
     }
 
     /// Brings `file` to rest. It is `Stale` if it has been freed, or if its inode is damaged.
+    #[allmend_env::boxed]
     pub async fn file_at_rest(&self, file: FileId) -> Result<FileAtRest<'_>> {
         if file != self.root() && !self.is_plausible(file) {
             return Err(crate::Error::Stale);
@@ -55,6 +56,7 @@ impl Fs {
     }
 
     /// Brings the header and the bitmaps of `group` to rest.
+    #[allmend_env::boxed]
     pub async fn group_at_rest(&self, group: GroupId) -> Result<GroupAtRest> {
         let _guard = self.take_lock(Lock::Group(group).key(), Mode::Exclusive).await?;
         self.journal.write_home(group.into()).await?;
@@ -75,6 +77,7 @@ impl FileAtRest<'_> {
     }
 
     /// Fails unless the lock has held until now. This node may have been paused meanwhile.
+    #[allmend_env::boxed]
     pub async fn confirm(&self) -> Result<()> {
         self.fs.cluster.lease().await?;
         self.fs.expect_not_void(self.locked.id)

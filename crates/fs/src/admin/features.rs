@@ -22,6 +22,7 @@ const LOOKS_MAX: u32 = 30;
 
 impl Fs {
     /// Gives the volume `features`. Releases that do not know them can no longer use it.
+    #[allmend_env::boxed]
     pub async fn enable_features(&self, features: &[Feature]) -> Result<(), VolumeError> {
         self.change_superblock(async {
             self.check_all_know(features).await?;
@@ -84,6 +85,7 @@ impl Fs {
 }
 
 /// Has a mounted node turn `features` on. False if no node lives, and only then may the caller mount the volume to do it.
+#[allmend_env::boxed]
 pub async fn order_features(disk: &Disk, features: &[Feature]) -> Result<bool, VolumeError> {
     let Some(agent) = Agent::find(disk).await? else { return Ok(false) };
     if is_outdated(&agent.slot, features) {

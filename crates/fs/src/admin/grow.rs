@@ -19,6 +19,7 @@ use crate::{Fs, VolumeError};
 
 impl Fs {
     /// Gives the volume `slots` in all, and whatever else there is of the disk for files.
+    #[allmend_env::boxed]
     pub async fn grow(&self, slots: Option<u16>) -> Result<(), VolumeError> {
         self.change_superblock(self.grow_alone(slots)).await
     }
@@ -47,6 +48,7 @@ impl Fs {
 }
 
 /// Has a mounted node grow the volume. False if no node lives, and only then may the caller mount the volume to do it.
+#[allmend_env::boxed]
 pub async fn order_growth(disk: &Disk, slots: Option<u16>) -> Result<bool, VolumeError> {
     let Some(agent) = Agent::find(disk).await? else { return Ok(false) };
     tracing::info!("node {} ({}) is growing the volume", agent.slot.node(), agent.slot.name);

@@ -20,6 +20,7 @@ pub struct PolicyChange {
 
 impl Fs {
     /// Has what is removed below `dir` kept. If that is no quota's top, its files are first labelled in the background.
+    #[allmend_env::boxed]
     pub async fn enable_trash(&self, dir: FileId, change: PolicyChange) -> Result<()> {
         self.live_directory(dir).await?;
         if !self.superblock.features.is_active(Feature::Quotas) {
@@ -44,6 +45,7 @@ impl Fs {
     }
 
     /// Takes the trash of `dir` away. What is in it is out of reach at once, and is freed in the background.
+    #[allmend_env::boxed]
     pub async fn disable_trash(&self, dir: FileId) -> Result<()> {
         self.reduce_quota(dir, |quota| {
             quota.trash.take().ok_or(Error::NoQuota)?;

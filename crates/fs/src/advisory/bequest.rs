@@ -70,6 +70,7 @@ impl Fs {
     }
 
     /// Undoes [`Fs::bequeath`], for a node that goes on after all.
+    #[allmend_env::boxed]
     pub async fn revoke(&self, bequest: &Bequest) {
         _ = self.end_trusts(bequest).await;
         self.advisory.trusts.accepting.set(Accepting::Anyones);

@@ -141,6 +141,7 @@ impl Line {
 
 impl Place {
     /// Waits to be called. It returns once.
+    #[allmend_env::boxed]
     pub async fn called(&mut self) {
         _ = (&mut self.call).await;
     }

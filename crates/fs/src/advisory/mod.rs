@@ -153,16 +153,19 @@ impl Advisory {
 impl Fs {
     /// Takes a lock, or changes the mode of one, unless another locker is in the way. It waits only for
     /// a silent node that may hold a lock on the file. Unlike most calls, it may be cancelled.
+    #[allmend_env::boxed]
     pub async fn try_lock(&self, handle: &Handle, claim: &Claim) -> Result<bool> {
         Ok(self.unless_stopped(self.attempt(handle, claim, None)).await?.is_none())
     }
 
     /// Like [`Fs::try_lock`], but waits for the locks that are in the way. Deadlocks are not detected.
+    #[allmend_env::boxed]
     pub async fn lock(&self, handle: &Handle, claim: &Claim) -> Result<()> {
         self.unless_stopped(self.wait_for_lock(handle, claim)).await
     }
 
     /// A lock that is in the way of `claim`, if any is.
+    #[allmend_env::boxed]
     pub async fn test_lock(&self, handle: &Handle, claim: &Claim) -> Result<Option<Claim>> {
         let survey = self.unless_stopped(self.survey(handle.file(), claim, None)).await?;
         Ok(survey.err().map(|it| it.claim))

@@ -87,6 +87,7 @@ impl Handle {
 
 impl Fs {
     /// Opens `file`, which from now on survives its last unlink on any node.
+    #[allmend_env::boxed]
     pub async fn open(&self, file: FileId) -> Result<(Handle, Attr)> {
         let (attr, locked) = self.stat_and_lock(file).await?;
         let unpinned = || Handle {
@@ -104,6 +105,7 @@ impl Fs {
     /// Opens a file that an earlier node of this machine had open with these `rights`. Its close fails if writes have been
     /// lost since `losses_seen`, besides the [`inherited`](Fs::record_inherited_loss) ones, and never if that is `None`.
     /// If it `was_unnamed`, it may yet be linked.
+    #[allmend_env::boxed]
     pub async fn reopen(
         &self,
         file: FileId,
@@ -136,6 +138,7 @@ impl Fs {
 
     /// The same for a directory that may have an owner elsewhere. That keeps its lock, unless the directory has been removed.
     /// Nothing is sent for as long as its permissions are remembered here, which a removal ends.
+    #[allmend_env::boxed]
     pub async fn try_to_keep_directory(&self, dir: FileId) -> Result<Option<Handle>> {
         if self.remembered_permissions(dir).is_some() {
             return Ok(None);
@@ -150,6 +153,7 @@ impl Fs {
     }
 
     /// [`Fs::open`] of anything but a directory, for a `caller` that needs these `rights`.
+    #[allmend_env::boxed]
     pub async fn open_for(&self, file: FileId, rights: u32, caller: &dyn Caller) -> Result<(Handle, Attr)> {
         if rights == crate::EXECUTE {
             // As in `expect_not_running`, but the question below is asked under a lock that allows no write-back.
@@ -174,6 +178,7 @@ impl Fs {
     /// What `close` does: returns once all that this node has written to the file or seen of it, and
     /// the names that lead to it, are durable. Fails if a write was lost since the last sync, however
     /// often it has said so: any close may be that of a copy of the descriptor, whose outcome nobody looks at.
+    #[allmend_env::boxed]
     pub async fn flush(&self, handle: &Handle) -> Result<()> {
         self.flush_since(handle, &handle.failures_seen).await
     }
@@ -202,6 +207,7 @@ impl Fs {
     }
 
     /// What `O_SYNC` does after a write: a [`Fs::flush`] that reports each loss only once.
+    #[allmend_env::boxed]
     pub async fn sync_own(&self, handle: &Handle) -> Result<()> {
         let flushed = self.flush(handle).await;
         if let Some(open) = &handle.open {
@@ -211,6 +217,7 @@ impl Fs {
     }
 
     /// What `fsync` does: a [`Fs::sync_own`] that also covers what other nodes have written to the file.
+    #[allmend_env::boxed]
     pub async fn fsync(&self, handle: &Handle) -> Result<()> {
         Box::pin(self.call_for_lost_copies(handle.file())).await?;
         let losses = self.call_for_changes(handle.file()).await?;
@@ -232,6 +239,7 @@ impl Fs {
 
     /// What `fsync` does on a directory: makes its names durable, whichever node changed them. All else that this
     /// node has done becomes durable too, but a write that the disk refuses is reported only through its own file.
+    #[allmend_env::boxed]
     pub async fn fsync_directory(&self, dir: FileId) -> Result<()> {
         self.call_for_changes(dir).await?;
         self.sync_despite_losses().await
@@ -248,6 +256,7 @@ impl Fs {
     }
 
     /// Makes every transaction so far durable. Fails on a node that has stopped, whose buffers never will be.
+    #[allmend_env::boxed]
     pub async fn commit_all(&self) -> Result<()> {
         self.journal.durable(self.journal.last()).await?;
         self.expect_not_stopped()

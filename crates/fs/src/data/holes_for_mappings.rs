@@ -36,6 +36,7 @@ impl Fs {
 
     /// For a caller to whom [`Fs::read_for_cache`] has said `NoAllowance` in `quota`, and who has written back its dirty pages
     /// since. It may then try again.
+    #[allmend_env::boxed]
     pub async fn settle_stores(&self, quota: QuotaId, file: FileId, is_for_writer: bool) -> Result<()> {
         self.quotas.settle(quota, file, is_for_writer).await
     }

@@ -34,6 +34,7 @@ impl Fs {
     }
 
     /// Records that a page which was dirtied through a mapping of the file could not be written.
+    #[allmend_env::boxed]
     pub async fn record_lost_stores(&self, handle: &Handle, error: &Error) -> Result<()> {
         let locked = self.exclusive(handle.file()).await?;
         match locked.fields().losses == locked.fields().reported_losses {
@@ -46,6 +47,7 @@ impl Fs {
 
     /// Records that writes to `file` may have ended with an earlier node of this machine. Only an `fsync` reports that: a
     /// close would fail every job that shares a log with the writer.
+    #[allmend_env::boxed]
     pub async fn record_inherited_loss(&self, file: FileId) -> Result<()> {
         let locked = self.exclusive(file).await?;
         let space = Reservation::empty(&self.pool);

@@ -65,6 +65,7 @@ impl Fs {
     }
 
     /// Notes that a descriptor has been released through which `file` could be stored to.
+    #[allmend_env::boxed]
     pub async fn unmapped(&self, file: FileId) -> Result<()> {
         let is_due =
             || self.presumes_loss(file) && self.kernel_cache().is_none_or(|kernel| !kernel.is_mapped(file));

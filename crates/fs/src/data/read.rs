@@ -25,11 +25,13 @@ pub fn joined(pieces: Vec<Bytes>) -> Bytes {
 
 impl Fs {
     /// Reads up to `length` bytes at `offset`. Fewer come only at the end of the file.
+    #[allmend_env::boxed]
     pub async fn read(&self, handle: &Handle, offset: u64, length: usize) -> Result<Bytes> {
         self.read_pieces(handle, offset, length).await.map(joined)
     }
 
     /// [`Fs::read`], in the pieces that the cache has, which spares a copy.
+    #[allmend_env::boxed]
     pub async fn read_pieces(&self, handle: &Handle, offset: u64, length: usize) -> Result<Vec<Bytes>> {
         failpoint("fs.read.begin").await;
         restart_if_void(async || match self.consult_mapper(handle.file(), &Read { offset, length }).await? {
@@ -143,6 +145,7 @@ impl Fs {
     }
 
     /// Where the symbolic link `file` points.
+    #[allmend_env::boxed]
     pub async fn readlink(&self, file: FileId) -> Result<Bytes> {
         restart_if_void(async || {
             let locked = self.shared(file).await?;
@@ -155,6 +158,7 @@ impl Fs {
     }
 
     /// The first offset from `offset` on that is data, or that is in a hole.
+    #[allmend_env::boxed]
     pub async fn seek(&self, handle: &Handle, seek: Seek, offset: u64) -> Result<u64> {
         restart_if_void(async || self.seek_once(handle, seek, offset).await).await
     }

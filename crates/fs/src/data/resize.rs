@@ -21,6 +21,7 @@ const STEP_BLOCKS: u64 = 32 * 1024;
 impl Fs {
     /// Sets space aside for `length` bytes at `offset`, zeroes them or makes a hole of them. The contents and the
     /// size change together, and last. A crash or an interrupt may leave a part of the space set aside.
+    #[allmend_env::boxed]
     pub async fn allocate(
         &self,
         handle: &Handle,
@@ -32,6 +33,7 @@ impl Fs {
     }
 
     /// [`Fs::allocate`], for a `caller` that may cost the file its set-ID bits.
+    #[allmend_env::boxed]
     pub async fn allocate_for(
         &self,
         handle: &Handle,

@@ -52,6 +52,7 @@ impl Growth {
 
     /// Returns once every node that has the file open has raised its size, or has been fenced. The caller must
     /// hold no lock, since those nodes may first have to finish a read.
+    #[allmend_env::boxed]
     pub async fn announce(self, fs: &Fs) -> Result<()> {
         let Some((&(file, ..), fs)) = self.0.as_ref().zip(fs.this.upgrade()) else { return Ok(()) };
         let teller = fs.clone();
@@ -139,6 +140,7 @@ impl Fs {
     }
 
     /// Announces the size of `file`, if a call that has failed has extended it first.
+    #[allmend_env::boxed]
     pub async fn announce_size(&self, file: FileId) -> Result<()> {
         let locked = self.exclusive(file).await?;
         let growth = Growth::prepare(self, &locked, locked.size()).await?;
@@ -224,6 +226,7 @@ impl Fs {
     }
 
     /// Gives the kernel the size and the owner of `file`, in case some news of them has not come.
+    #[allmend_env::boxed]
     pub async fn catch_up_on_file(&self, file: FileId) {
         if let Some(kernel) = self.kernel_cache()
             && let Some(_turn) = self.background_turn()

@@ -32,6 +32,7 @@ const MAPPINGS_PER_SPLIT: u64 = 32;
 impl Fs {
     /// Writes `data`, as one, and returns the offset that it went to. Every node sees it from
     /// now on; it is durable after [`Fs::flush`].
+    #[allmend_env::boxed]
     pub async fn write(&self, handle: &Handle, at: WriteAt, data: &[u8]) -> Result<u64> {
         let (offset, growth) = self.write_for(handle, at, &Bytes::copy_from_slice(data), &Root).await?;
         growth.announce(self).await.map(|()| offset)
@@ -39,6 +40,7 @@ impl Fs {
 
     /// [`Fs::write`], for a `caller` that may cost the file its set-ID bits, and that announces the growth itself.
     /// The memory of `data` may be kept until that is on the disk.
+    #[allmend_env::boxed]
     pub async fn write_for(
         &self,
         handle: &Handle,

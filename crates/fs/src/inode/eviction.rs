@@ -280,6 +280,7 @@ impl InodeCache {
     }
 
     /// Waits until a sixteenth of the cache has been filled or freed since the last call. It is for one task.
+    #[allmend_env::boxed]
     pub async fn cache_turned_over(&self) {
         while self.byte_cache.moved_bytes.get() <= self.byte_cache.least_bytes() {
             self.byte_cache.turnover.notified().await;

@@ -37,6 +37,7 @@ impl Error {
 
 impl Fs {
     /// What `name` in `dir` stands for, if its inode is damaged and `caller` may discard it.
+    #[allmend_env::boxed]
     pub async fn find_damaged(
         &self,
         dir: FileId,
@@ -62,6 +63,7 @@ impl Fs {
     }
 
     /// Removes `name` from `dir` if [`Fs::find_damaged`] finds it, and returns its file.
+    #[allmend_env::boxed]
     pub async fn discard_damaged(
         &self,
         dir: FileId,

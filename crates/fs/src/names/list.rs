@@ -47,6 +47,7 @@ impl Fs {
     }
 
     /// Whether `dir` has no name but `.` and `..`.
+    #[allmend_env::boxed]
     pub async fn is_empty(&self, dir: FileId) -> Result<bool> {
         let mut is_empty = true;
         let note = |_: Listed<'_>| {

@@ -22,11 +22,13 @@ pub const LINKS_MAX: u32 = 1 << 18;
 
 impl Fs {
     /// Makes a file of any kind as `name` in `dir`.
+    #[allmend_env::boxed]
     pub async fn make(&self, dir: FileId, name: &[u8], new: NewFile<'_>) -> Result<Entry> {
         self.make_for(dir, name, new, &Root).await
     }
 
     /// [`Fs::make`], for `caller`.
+    #[allmend_env::boxed]
     pub async fn make_for(
         &self,
         dir: FileId,
@@ -38,6 +40,7 @@ impl Fs {
     }
 
     /// Makes a regular file as `name` in `dir`, and opens it.
+    #[allmend_env::boxed]
     pub async fn create(
         &self,
         dir: FileId,
@@ -49,6 +52,7 @@ impl Fs {
     }
 
     /// [`Fs::create`], for `caller`.
+    #[allmend_env::boxed]
     pub async fn create_for(
         &self,
         dir: FileId,
@@ -77,11 +81,13 @@ impl Fs {
     }
 
     /// Gives `file` another name.
+    #[allmend_env::boxed]
     pub async fn link(&self, file: FileId, dir: FileId, name: &[u8]) -> Result<Entry> {
         self.link_for(file, dir, name, &Root).await
     }
 
     /// [`Fs::link`], for `caller`.
+    #[allmend_env::boxed]
     pub async fn link_for(
         &self,
         file: FileId,

@@ -65,6 +65,7 @@ pub(crate) struct Moves {
 
 impl Fs {
     /// Tells the other nodes that this one is about to move `dir`.
+    #[allmend_env::boxed]
     pub async fn intend_move(&self, dir: FileId) {
         if !self.locks.is_unheard_of(Lock::File(dir).key()) {
             self.tell_all(dir, peers::MOVING, peers::encode(&dir)).await;
@@ -74,6 +75,7 @@ impl Fs {
 
     /// Tells the other nodes that a directory has come to `place`. The caller must hold no lock, since they will look.
     /// False if one that is present there was silent or slow.
+    #[allmend_env::boxed]
     pub async fn announce_move(&self, place: &Place) -> bool {
         failpoint("fs.move.before_announcing").await;
         self.tell_all(place.dir, peers::MOVED, peers::encode(place)).await
@@ -200,6 +202,7 @@ impl Fs {
 
     /// Where `dir` is. `guess` spares a search of its parent if it is right. `None` for the root, and
     /// [`Error::NotFound`] if it has no name or has just been moved again.
+    #[allmend_env::boxed]
     pub async fn place_of(&self, dir: FileId, guess: Option<Place>) -> Result<Option<Place>> {
         if dir == self.root() {
             return Ok(None);

@@ -53,11 +53,13 @@ struct Watched {
 
 impl Fs {
     /// Returns once `dir` is known to be held by a node that is silent or slow. It may never.
+    #[allmend_env::boxed]
     pub async fn until_held_by_silent(&self, dir: FileId) {
         Box::pin(self.locks.until_writer_is_silent(Lock::File(dir).key())).await;
     }
 
     /// The present permissions of `dir`, if they can be learnt without its holder.
+    #[allmend_env::boxed]
     pub async fn permissions_in_passing(&self, dir: FileId) -> Option<Permissions> {
         let tree = self.durable_tree(dir, xattr_keys(acl::ACCESS, &self.superblock)).await?;
         let (fields, acl) = (*tree.root.inode(), tree.xattr(acl::ACCESS).await.ok()?.map(Bytes::from));

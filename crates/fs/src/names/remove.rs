@@ -26,16 +26,19 @@ pub(crate) struct Keeping {
 
 impl Fs {
     /// Removes `name`, which is not a directory, from `dir`. Returns the file that it stood for.
+    #[allmend_env::boxed]
     pub async fn unlink(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
         self.remove_for(dir, name, false, &Root).await
     }
 
     /// Removes the empty directory `name` from `dir`, and returns it.
+    #[allmend_env::boxed]
     pub async fn rmdir(&self, dir: FileId, name: &[u8]) -> Result<FileId> {
         self.remove_for(dir, name, true, &Root).await
     }
 
     /// [`Fs::rmdir`] or [`Fs::unlink`], for `caller`.
+    #[allmend_env::boxed]
     pub async fn remove_for(
         &self,
         dir: FileId,
@@ -91,6 +94,7 @@ impl Fs {
     }
 
     /// Removes a name in one transaction here, for this node or another.
+    #[allmend_env::boxed]
     pub(super) async fn remove_here(
         &self,
         provisional: &Provisional<'_>,

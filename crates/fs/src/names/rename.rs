@@ -29,6 +29,7 @@ type Leaving = (Rename, Option<NewFile<'static>>);
 
 impl Fs {
     /// Renames `from` in `from_dir` to `to` in `to_dir`.
+    #[allmend_env::boxed]
     pub async fn rename(
         &self,
         from_dir: FileId,
@@ -41,11 +42,13 @@ impl Fs {
     }
 
     /// [`Fs::rename`], for `caller`.
+    #[allmend_env::boxed]
     pub async fn rename_for(&self, names: Names<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
         self.rename_leaving(names, (rule, None), caller).await
     }
 
     /// [`Fs::rename_for`], which may leave a new file under the old name in the same transaction, as overlayfs does.
+    #[allmend_env::boxed]
     pub async fn rename_leaving(
         &self,
         names: Names<'_>,
@@ -237,6 +240,7 @@ impl Fs {
     }
 
     /// The same under a `scope` of those names.
+    #[allmend_env::boxed]
     pub(super) async fn rename_locked(
         &self,
         scope: &Scope<2>,

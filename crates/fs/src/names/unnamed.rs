@@ -10,6 +10,7 @@ use crate::{Attr, Caller, FileId, Fs, Handle, NewFile, Result};
 
 impl Fs {
     /// Makes and opens a regular file as if in `dir`, but gives it no name.
+    #[allmend_env::boxed]
     pub async fn create_unnamed(
         &self,
         dir: FileId,

@@ -72,6 +72,7 @@ fn add_up<'a>(superblock: &Superblock, totals: impl Iterator<Item = &'a Totals>)
 
 /// How full the volume on `disk` was at each node's last checkpoint, a second or two ago. It asks no node and takes no
 /// lock. `None` if a ledger cannot be read.
+#[allmend_env::boxed]
 pub async fn read_usage(disk: &Disk) -> Option<Usage> {
     let superblock = read_superblock(disk).await.ok()?;
     let head = |slot| superblock.ledger_page(slot, 0);
@@ -93,6 +94,7 @@ pub async fn read_usage(disk: &Disk) -> Option<Usage> {
 impl Allocator {
     /// How full the volume is. Other nodes' changes show within a tenth of a second, and a deleted
     /// file's blocks when they have been freed.
+    #[allmend_env::boxed]
     pub async fn statfs(&self) -> Result<Usage> {
         let (me, mut others) = (self.cluster.me(), self.census.others.lock().await);
         if others.is_none_or(|(_, as_of)| as_of.elapsed() > FRESH) {

@@ -30,6 +30,7 @@ pub struct TrashPlace {
 
 impl Fs {
     /// Up to `count` of the trash's files and bins `from` some place on, each with its last name, and the next place.
+    #[allmend_env::boxed]
     pub async fn files_in_trash(
         &self,
         from: TrashPlace,
@@ -67,6 +68,7 @@ impl Fs {
     }
 
     /// The first records of `bin` within `keys`, and no more than `count`.
+    #[allmend_env::boxed]
     pub(super) async fn records(
         &self,
         bin: FileId,

@@ -184,6 +184,7 @@ impl TrashJob {
     }
 
     /// Does some more. After an error the job cannot go on, but a new one takes up what is left.
+    #[allmend_env::boxed]
     pub async fn step(&mut self, fs: &Fs, caller: &dyn Caller) -> Result<Vec<TrashEvent>> {
         self.failure.clone().map_or(Ok(()), Err)?;
         let (step, mut events) =
@@ -215,6 +216,7 @@ impl TrashJob {
     }
 
     /// Takes all its steps.
+    #[allmend_env::boxed]
     pub async fn finish(mut self, fs: &Fs, caller: &dyn Caller) -> Result<Vec<TrashEvent>> {
         let mut events = Vec::new();
         while events.pop_if(|last| *last == TrashEvent::End).is_none() {

@@ -67,6 +67,7 @@ impl Volume {
     }
 
     /// The newest image of the block at `addr`, or why it is not a block of `kind` and `owner`.
+    #[allmend_env::boxed]
     pub(crate) async fn probe_block(
         &self,
         addr: BlockAddr,

@@ -10,6 +10,7 @@ use allmend_disk::simulated::SimDisk;
 use allmend_env::sim::{self, Fault, Host, Sim};
 use allmend_fs::{Config, FileId, FileKind, Fs, Handle, IfExists, Lookup, NewFile, Plan, Result, WriteAt};
 use allmend_iscsi::{Disk, Options};
+use futures::future::LocalBoxFuture;
 use rand::rngs::SmallRng;
 use rand::{RngCore, SeedableRng};
 
@@ -61,12 +62,19 @@ pub fn on_array(
     volume_bytes: u64,
     test: impl AsyncFnOnce(&Rig),
 ) -> allmend_fsck::Report {
+    play(controllers, seed, plan, volume_bytes, Box::new(|rig, _| Box::pin(async move { test(rig).await })))
+}
+
+/// Its type is hidden, so that what surrounds it is compiled once for all tests. The empty array says that it outlives the rig.
+type Test<'a> = Box<dyn for<'r> FnOnce(&'r Rig, [&'r &'a (); 0]) -> LocalBoxFuture<'r, ()> + 'a>;
+
+fn play(controllers: u16, seed: u64, plan: Plan, volume_bytes: u64, test: Test) -> allmend_fsck::Report {
     Sim::new(seed).block_on(async {
         let host = Host::new("disk", Ipv4Addr::new(10, 0, 1, 1).into());
         let disk = SimDisk::with_controllers(host, volume_bytes, controllers);
         let rig = Rig { disk, nodes: RefCell::default() };
         allmend_fs::mkfs(&connect(&rig.disk).await, plan, false).await.unwrap();
-        test(&rig).await;
+        test(&rig, []).await;
         for node in rig.nodes.take() {
             node.run(async |fs| fs.unmount().await.unwrap()).await;
         }

@@ -24,6 +24,7 @@ const COPY: OpenTreeFlags = OpenTreeFlags::OPEN_TREE_CLONE
     .union(OpenTreeFlags::AT_EMPTY_PATH);
 
 /// See [`Kernel::walker`](allmend_fuse::Kernel::walker).
+#[allmend_env::boxed]
 pub async fn start((mount, connection): (PathBuf, Connection), names: Vec<Bytes>) -> Option<Walker> {
     let ((introduce, introduced), (go, told_to_go), (end, ended)) =
         (oneshot::channel(), mpsc::channel(), oneshot::channel());

@@ -65,6 +65,7 @@ pub struct Heir {
 
 impl Heir {
     /// Takes the mount that `link` has brought, once its last node can do nothing more.
+    #[allmend_env::boxed]
     pub async fn take(link: &Link, options: &Options) -> io::Result<Self> {
         let (mounted, header) = (link.mounted.as_ref().ok_or(io::ErrorKind::NotFound)?, link.header);
         let (predecessor, began) = (header.get(Field::Reader) as u32, now());
@@ -141,6 +142,7 @@ impl Heir {
     }
 
     /// Holds the requests that come. It returns if the file system is unmounted, and may be cancelled.
+    #[allmend_env::boxed]
     pub async fn hold_requests(&self) {
         while let Ok(Some(request)) = self.device.receive().await {
             self.hold(request);

@@ -74,6 +74,7 @@ impl Link {
     }
 
     /// Hears from the supervisor what this node is to do.
+    #[allmend_env::boxed]
     pub async fn open(care: Care) -> io::Result<Self> {
         _ = rustix::thread::set_name(c"allmend-node");
         hold_namespace();
@@ -100,6 +101,7 @@ impl Link {
     }
 
     /// Has the predecessor hand over, and returns when that has ended. It fails if these `options` do not fit the mount.
+    #[allmend_env::boxed]
     pub async fn await_turn(&self, options: &Options) -> io::Result<()> {
         if let Some(mounted) = self.mounted.as_ref().filter(|it| it.options != options.fixed()) {
             return Err(io::Error::other(format!(

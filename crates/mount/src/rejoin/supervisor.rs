@@ -156,6 +156,7 @@ impl Supervisor {
     }
 
     /// Has the supervisor of the mount at `dir` upgrade its node to the program that is installed now.
+    #[allmend_env::boxed]
     pub async fn order_reload(dir: &Path) -> io::Result<()> {
         let none = || io::Error::other("nothing is mounted there with --rejoin");
         let supervisor = call(dir)?.ok_or_else(none)?;

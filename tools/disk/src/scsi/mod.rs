@@ -188,6 +188,7 @@ impl Task {
         outcome
     }
 
+    #[allmend_env::boxed]
     async fn dispatch(&self, data: Bytes) -> Outcome {
         let (cdb, store) = (self.cdb, &*self.session.target.medium.store);
         let (controllers, controller) =

@@ -29,6 +29,7 @@ const HEAD_START: Duration = Duration::from_secs(3);
 /// Returns once no member that it calls goes on beating and fails to answer: at once if all answer, or if there are none.
 ///
 /// `disk` need not be registered, and stays as it is. The calls come from the address that `config` would listen on.
+#[allmend_env::boxed]
 pub async fn wait_for_peers(disk: &Disk, superblock: &Superblock, config: &Config) -> Result<()> {
     let source =
         config.listen.map(|own| own.ip()).filter(|ip| !ip.is_unspecified()).unwrap_or(disk.local_ip());

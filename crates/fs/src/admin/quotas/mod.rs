@@ -68,6 +68,7 @@ impl LimitChange {
 impl Fs {
     /// Changes the limits of the tree below `dir`. If it had no quota, its files are then counted in the background,
     /// and until that is done no other quota can be added or removed.
+    #[allmend_env::boxed]
     pub async fn set_quota(&self, dir: FileId, change: LimitChange) -> Result<()> {
         self.change_quota(dir, |quota, _| {
             (quota.limits, quota.is_only_for_trash) = (change.applied_to(quota.limits), false)
@@ -118,6 +119,7 @@ impl Fs {
     }
 
     /// Takes the quota off `dir`. Its files are then handed to the quota around it, in the background.
+    #[allmend_env::boxed]
     pub async fn remove_quota(&self, dir: FileId) -> Result<()> {
         self.reduce_quota(dir, |quota| {
             if std::mem::replace(&mut quota.is_only_for_trash, quota.trash.is_some()) {

@@ -305,6 +305,7 @@ impl Fs {
     }
 
     /// Whether `dir` is known to lack the label that its `parent` hands down, with no walk to give it that.
+    #[allmend_env::boxed]
     pub async fn is_mislabelled(&self, dir: FileId, parent: FileId) -> Result<bool> {
         let stray_label = async || {
             let (own, above) = (self.live_directory(dir).await?, self.live_directory(parent).await?);

@@ -80,11 +80,13 @@ type Parents = BTreeMap<FileId, Option<FileId>>;
 
 impl Fs {
     /// The quotas on `dir`, above it and below it, by number.
+    #[allmend_env::boxed]
     pub async fn report_quotas(&self, dir: FileId) -> Result<Vec<QuotaReport>> {
         self.report_with(dir, async |quotas| self.quotas.total_use(quotas).await).await
     }
 
     /// All quotas, with their use as of each node's last checkpoint, a second or two ago. This polls nobody.
+    #[allmend_env::boxed]
     pub async fn report_stored_quotas(&self) -> Result<Vec<QuotaReport>> {
         let Some(_turn) = self.background_turn().filter(|_| !self.quotas.table().quotas.is_empty()) else {
             return Ok(Vec::new());
@@ -146,6 +148,7 @@ impl Fs {
 
     /// [`Fs::statfs`] as it looks from `file`: within a quota, its limit is the size. Of several, the one with the least
     /// room counts.
+    #[allmend_env::boxed]
     pub async fn statfs_at(&self, file: FileId) -> Result<Statfs> {
         let (volume, table) = (self.statfs().await?, self.quotas.table());
         // The root is asked to see whether the mount is alive, and must not wait for a lock.

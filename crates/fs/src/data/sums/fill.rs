@@ -34,6 +34,7 @@ impl Filled {
 impl Fs {
     /// Fills in the unknown sums among `blocks` of `file`, and of those that share their items. The file is locked for
     /// one item at a time.
+    #[allmend_env::boxed]
     pub async fn fill_in_sums(&self, file: FileId, blocks: Range<u64>) -> Result<Filled> {
         let mut all = Filled::default();
         if self.cluster.has_feature(Feature::Checksums) && !blocks.is_empty() {

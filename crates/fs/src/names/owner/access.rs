@@ -104,6 +104,7 @@ impl Fs {
     }
 
     /// Who may use `file`. This leaves an owned directory's lock where it is.
+    #[allmend_env::boxed]
     pub async fn permissions(&self, file: FileId) -> Result<Permissions> {
         let at_once = self.shared_at_once(file).and_then(|locked| locked.known_permissions());
         match at_once.or_else(|| self.remembered_permissions(file)) {

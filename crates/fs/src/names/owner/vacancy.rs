@@ -35,6 +35,7 @@ impl Fs {
     }
 
     /// What a rename onto `name` would replace, if another node owns `dir` and says so. This fetches no file.
+    #[allmend_env::boxed]
     pub async fn find_target(&self, dir: FileId, name: &[u8]) -> Option<Option<FileId>> {
         (self.is_owned_elsewhere(dir) && DirEntry::is_name(name)).then_some(())?;
         Some(self.find(dir, name).await.ok()?.0.map(|found| found.target.file))

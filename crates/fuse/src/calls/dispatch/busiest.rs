@@ -126,6 +126,7 @@ impl Adapter {
     }
 
     /// The busiest processes since this was last called, with their commands and files. It is for administrators only.
+    #[allmend_env::boxed]
     pub async fn take_busiest_jobs(&self) -> Value {
         self.count_answers_from_offers();
         self.offers.watch(true);

@@ -30,6 +30,7 @@ pub enum Stage {
 impl Adapter {
     /// Refuses new requests, saves dirty pages, finishes what is under way, and closes every file.
     /// Returns whether every page was saved.
+    #[allmend_env::boxed]
     pub async fn close(&self) -> bool {
         self.stage.set(Stage::SavingPages);
         self.offers.withdraw_all();

@@ -39,6 +39,7 @@ const POLL: Duration = Duration::from_millis(1);
 impl Adapter {
     /// Leaves this node's jobs nothing to lose. If it succeeds, no program is answered any more, and
     /// [`Adapter::leave_to_successor`] must follow. Otherwise the node goes on.
+    #[allmend_env::boxed]
     pub async fn hand_over(&self) -> Result<(), String> {
         let succession = self.succession();
         // Very many locks keep this thread for long.
@@ -80,6 +81,7 @@ impl Adapter {
     }
 
     /// Leaves the cluster after [`Adapter::hand_over`]. If that fails, the others recover this node, which loses nothing.
+    #[allmend_env::boxed]
     pub async fn leave_to_successor(&self) {
         let leave = async {
             self.cache.doubt_everything().await;

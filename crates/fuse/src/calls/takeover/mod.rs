@@ -215,6 +215,7 @@ impl Succession {
 
 impl Adapter {
     /// Keeps `tables` from now on. It must come before the first request, and programs wait until [`Adapter::take_over`].
+    #[allmend_env::boxed]
     pub async fn keep_tables(&self, tables: Rc<Tables>, jobs: Box<dyn Jobs>, precautions: Precautions) {
         let succession = Rc::new(Succession {
             tables,

@@ -70,6 +70,7 @@ impl Adapter {
     /// the requests that an earlier process had read, and perhaps others. None has sent a reply since `ended_by`.
     ///
     /// It fails, with the reason, if the mount cannot go on. Otherwise [`Adapter::begin_serving`] must follow.
+    #[allmend_env::boxed]
     pub async fn take_over(&self, unanswered: &[u64], ended_by: Instant) -> Result<(), String> {
         let succession = self.succession();
         let (tables, header) = (&succession.tables, succession.tables.header);

@@ -23,6 +23,7 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// Has `kcmp` compare two descriptors.
 const KCMP_FILE: libc::c_int = 0;
 
+#[allmend_env::boxed]
 pub async fn find(connection: Connection) -> std::io::Result<Vec<Holder>> {
     let is_program = |it: &Process| !it.is_kernels && it.id != std::process::id() && !it.is_ours;
     let programs =
