@@ -132,6 +132,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 ## Checks
 
 - [the-list-of-wrong-answers](checks/the-list-of-wrong-answers.md): how each known way to lose data, answer wrongly or gain a right has ended.
+- [unfinished-after-e0fb3075](checks/unfinished-after-e0fb3075.md): what is begun on that list, and which commits have it.
 - [speeds](checks/speeds-up-to-4eb8f01.md): every benchmark up to `4eb8f01`, with MooseFS, CephFS and GlusterFS, and [a plot of two kills](checks/plots/kills-60a6696.svg).
 - [speeds with caches](checks/speeds-with-caches.md): trusted names and the node's cache beside `4eb8f01` and MooseFS, and a series that a busy host spoiled.
 - [speeds with shared directories](checks/speeds-with-shared-directories.md): nine loads beside `4eb8f01` and MooseFS, a trash's cost, and the waits when nodes die.
