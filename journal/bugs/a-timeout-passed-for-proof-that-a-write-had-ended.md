@@ -24,6 +24,9 @@ Those recoveries wait for as long as the array hangs. Without `drain-marks`, a d
 
 ## What is left
 
+A fresh mount now [refuses](../decisions/proving-a-fence.md#at-a-mount) an array without resets, and LIO with several portal groups or a given name. The first three cases stay for mounts that were running, and for FreeBSD's portal groups.
+An array whose reset does not wait cannot be told from one whose does, since no command makes it hold a write.
+
 - **A write that outlasts the timeout with no sign of it:** behind a portal of LIO that takes no connections, or on an array that works and refuses resets. The only alternative is never to recover.
   `so_it_is_for_a_write_of_which_such_an_array_gives_no_sign` is expected to fail.
 - **A live node's write that a hung portal group of LIO holds for over 3 minutes.** It was tried to have the node stay for as long as the group hangs. A node on the other group then took all the rest for stranded and fenced them,

@@ -69,11 +69,11 @@ shows that only a change to Linux, Ganesha or Samba, or a power switch, can help
 | Line | Bug | End | How, and the test |
 |--:|---|---|---|
 | 49 | [scattered-write-is-torn](../bugs/scattered-write-is-torn.md) | open | |
-| 57 | [a-timeout-passed-for-proof-that-a-write-had-ended](../bugs/a-timeout-passed-for-proof-that-a-write-had-ended.md) | open | |
-| 59 | [turning-features-on](../decisions/turning-features-on.md) | open | |
-| 125 | [proving-a-fence](../decisions/proving-a-fence.md) | open | |
-| 165 | [disk-does-not-prove-itself](../bugs/disk-does-not-prove-itself.md) | open | |
-| 202 | promise X2 | open | |
+| 57 | [a-timeout-passed-for-proof-that-a-write-had-ended](../bugs/a-timeout-passed-for-proof-that-a-write-had-ended.md) | refused, in part | A fresh mount refuses an array without resets, and LIO with several portal groups or a given name: `a_mount_refuses_what_mkfs_does_…`, `lio_is_refused_…`. **Open:** a reset that does not wait, which no trial can show, and several portal groups on FreeBSD. |
+| 59 | [turning-features-on](../decisions/turning-features-on.md) | refused | Without the features of 0.2.0 a volume mounts only read-only: `a_volume_without_the_features_of_0_2_0_…`. Later ones are the operator's choice. |
+| 125 | [proving-a-fence](../decisions/proving-a-fence.md) | refused | By `check-disk`, and by the second machine's mount: `an_array_that_ties_names_to_addresses_…`. |
+| 165 | [disk-does-not-prove-itself](../bugs/disk-does-not-prove-itself.md) | closed | One-way CHAP stays, as the operator's choice. A second secret ends it. |
+| 202 | promise X2 | refused | As line 59, so all that is written has checksums. Older files get theirs from one scrub. |
 
 ## Single bugs
 

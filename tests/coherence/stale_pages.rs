@@ -82,19 +82,6 @@ fn on_a_slow_disk_pages_are_filled_again_under_a_longer_lease() {
     farm.finish();
 }
 
-fn clear_features(farm: &Farm) {
-    allmend_env::block_on(async {
-        let disk = allmend_iscsi::connect(&farm.url().parse().unwrap(), Default::default()).await.unwrap();
-        let mut superblock = allmend_fs::read_superblock(&disk).await.unwrap();
-        superblock.features = Default::default();
-        disk.register(7).await.unwrap();
-        for offset in [0, superblock.copy_addr().offset()] {
-            disk.write(offset, superblock.encode()).await.unwrap();
-        }
-        disk.unregister().await.unwrap();
-    });
-}
-
 /// The others could pass over it at any moment, and change the file under its page.
 #[test]
 fn a_node_that_cannot_lengthen_its_lease_fills_no_page_however_long_the_disk_is_slow() {
@@ -102,8 +89,11 @@ fn a_node_that_cannot_lengthen_its_lease_fills_no_page_however_long_the_disk_is_
         0,
         Setup { mount_options: vec!["--fence-after", "300ms"], ..Setup::with_writable_mappings() },
     );
-    clear_features(&farm);
-    let node = farm.mount(0);
+    farm.clear_features();
+    // It stands for a mount that has come through a reload, since a fresh one could not write.
+    let node = farm.spawn(0, |mount| _ = mount.arg("--read-only"));
+    node.wait_until_mounted();
+    farm.shell("mount -i -o remount,rw 0");
     let fault = |mappings: [&Mapping; 2]| {
         std::thread::scope(|scope| {
             let (load, beats) = (scope.spawn(|| mappings[0].get(0)), node.counter("/cluster/heartbeats"));

@@ -178,6 +178,21 @@ impl Farm {
         impostor
     }
 
+    /// Makes a new, unmounted volume one of the oldest kind.
+    pub fn clear_features(&self) {
+        allmend_env::block_on(async {
+            let disk =
+                allmend_iscsi::connect(&self.url().parse().unwrap(), Default::default()).await.unwrap();
+            let mut superblock = allmend_fs::read_superblock(&disk).await.unwrap();
+            superblock.features = Default::default();
+            disk.register(7).await.unwrap();
+            for offset in [0, superblock.copy_addr().offset()] {
+                disk.write(offset, superblock.encode()).await.unwrap();
+            }
+            disk.unregister().await.unwrap();
+        });
+    }
+
     /// Kills the disk, and starts it again with a larger size.
     pub fn enlarge_disk(&mut self, size: &'static str) {
         self.disk().kill();

@@ -35,7 +35,7 @@ use std::process::Command;
 use crate::common::*;
 use allmend_format::slot::{Control, Heartbeat};
 use allmend_format::view::Head;
-use allmend_format::{BLOCK_BYTES, Features, InSector, Plan, SECTOR_BYTES, Slot, Superblock};
+use allmend_format::{BLOCK_BYTES, Feature, Features, InSector, Plan, SECTOR_BYTES, Slot, Superblock};
 
 /// How the name of a volume ends that was frozen in the middle of a repair.
 const HALF_REPAIRED: &str = "-half-repaired";
@@ -201,14 +201,23 @@ fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
             let report = farm.must(["fsck", &farm.url()]);
             assert!(report.contains("replay"), "{report}");
         }
+        let listing = fs::read_to_string(image.with_extension("txt")).unwrap();
+        let has_damage = image.to_str().unwrap().contains("checksums");
+        farm.spawn(0, |mount| _ = mount.arg("--read-only")).wait_until_mounted();
+        if !has_damage {
+            assert_eq!(farm.shell(LIST), listing, "{image:?}, read-only");
+        }
+        farm.unmount_all();
+        let required = Vec::from_iter(Feature::REQUIRED.iter().map(Feature::to_string));
+        farm.must(["features", "enable", &farm.url(), &required.join(",")]);
         farm.mount(0);
-        if image.to_str().unwrap().contains("checksums") {
+        if has_damage {
             let damaged = File::open(farm.path(0, "damaged")).unwrap();
             let fails = |block: &u64| damaged.read_at(&mut [0], block * BLOCK_BYTES as u64).is_err();
             assert!((0..1280).filter(fails).eq([DAMAGED_BLOCK]));
             farm.shell(REMOVE_DAMAGED);
         }
-        assert_eq!(farm.shell(LIST), fs::read_to_string(image.with_extension("txt")).unwrap(), "{image:?}");
+        assert_eq!(farm.shell(LIST), listing, "{image:?}");
         if image.file_name().unwrap().to_str().unwrap().contains("flags") {
             assert_eq!(farm.shell("lsattr 0/empty 0/unwritten | tr -d -"), "i 0/empty\nadA 0/unwritten\n");
         }
@@ -223,6 +232,7 @@ fn the_volumes_of_earlier_versions_are_replayed_read_and_changed() {
             farm.shell("cd 0/attic; seq 5000 | cmp - old/take/frame; test master -ef old/master");
         }
         farm.shell("cd 0; seq 9000 >>blocks; mv sparse shots/010; rm -r wide; seq 9000 >new");
+        farm.must(["features", "enable", &farm.url(), "all"]);
         farm.finish();
     });
 }

@@ -181,7 +181,7 @@ class WeakPreemption(HeldWrites):
 
 class LioReboots(Model):
     """`model` on a disk that restarts as Linux's LIO does. No controller fails, since leaving one of LIO's takes 3 minutes."""
-    also, disk_options = {"P4": "P18"}, ["--fault", "restarts_like_lio=true"]
+    also, disk_options = {"P4": "P18"}, ["--fault", "restarts_like_lio=true", "--fault", "one_portal_group=true"]
 
     def __init__(self, run, kinds): super().__init__(run, ["disk-crash", "disk-crash", "kill", "restart", "long-pause"])
 
@@ -232,7 +232,7 @@ class WrongDisk(Aside):
             if fault:
                 self.observe("O1", is_refused := self.tool("mkfs", "--force").returncode, f"`mkfs` takes a disk with {fault}")
                 if not is_refused: return
-            node, top = self.mount("a")
+            node, top = self.mount("a", *["--read-only"] * bool(fault))
             self.observe("O1 O11", node.poll() is None and trials.read(f"{top}/frame") == b"frame", "a volume does not outlast the trials of its disk")
             node.terminate(), node.wait(60)
 

@@ -100,11 +100,12 @@ class Node:
     def mount(self):
         start, root = now(), os.open(self.path, os.O_PATH)
         if not opts.local:
-            old, process = root, self.start()
             def replaced():
                 if mount_id(fd := os.open(self.path, os.O_PATH)) != mount_id(old): return fd
                 return os.close(fd) or process.poll() is not None and -1
-            root = wait_for(60, replaced)
+            with self.run.scene.mounting():
+                old, process = root, self.start()
+                root = wait_for(60, replaced)
             self.run.event("mount", node=self.i, start=start, ok=root > 0)
             if root <= 0: raise judge.Broken(f"node {self.i} could not mount")
             self.watch(process, f"{self.i}-{self.epoch + 1}")

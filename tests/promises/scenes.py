@@ -43,6 +43,10 @@ class Scene:
         """What a node is mounted with."""
         return self.mount_options
 
+    def mounting(self):
+        """A context for each fresh mount."""
+        return contextlib.nullcontext()
+
     def furnish(self):
         """Makes what an emptied volume keeps, before its free space is noted."""
 
@@ -371,6 +375,18 @@ class Unseen(Scene):
 class NoResets(Scene):
     """The usual faults, on an array that refuses to reset its logical unit."""
     loads, faults_after_mkfs = ORDINARY_LOADS, ["refuses_resets=true"]
+    mounts, turn = 0, threading.Lock()
+
+    @contextlib.contextmanager
+    def mounting(self):
+        """A fresh mount would refuse such an array, so it has resets meanwhile."""
+        def count(step):
+            with self.turn:
+                self.mounts += step
+                self.run.disk("faults", f"refuses_resets={str(not self.mounts).lower()}")
+        count(1)
+        try: yield
+        finally: count(-1)
 
 
 class FinePrint(Scene):

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::process::Command;
 use std::sync::Arc;
 
-use allmend_format::Protocols;
+use allmend_format::{Feature, Protocols};
 
 use super::rig::{Rig, crash, json, setup, slots};
 use crate::common::{Node, Setup, use_release};
@@ -44,7 +44,7 @@ fn two_releases_work_side_by_side_while_the_nodes_are_upgraded_in_turn() {
 }
 
 /// `scripts/test` builds it from the history.
-const PREVIOUS: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../tools/bin/allmend-4eb8f01");
+const PREVIOUS: &str = concat!(env!("CARGO_TARGET_TMPDIR"), "/../tools/bin/allmend-c7713e51");
 
 /// Nodes of the previous release under load, on a volume that it has made.
 fn previous_release(nodes: usize) -> Option<Rig> {
@@ -59,9 +59,10 @@ fn as_previous(command: &mut Command) {
     use_release(command, PREVIOUS.as_ref());
 }
 
-fn all_features_are(rig: &Rig, state: &str) -> bool {
+fn new_features_are(rig: &Rig, state: &str) -> bool {
     let listed = rig.farm.must(["features", "list", &rig.farm.url(), "--json"]);
-    let features: Vec<serde_json::Value> = serde_json::from_value(json(&listed)).unwrap();
+    let mut features: Vec<serde_json::Value> = serde_json::from_value(json(&listed)).unwrap();
+    features.retain(|feature| Feature::REQUIRED.iter().all(|old| feature["name"] != old.about().name));
     !features.is_empty() && features.iter().all(|feature| feature["state"] == state)
 }
 
@@ -71,7 +72,7 @@ fn the_previous_release_is_replaced_one_node_at_a_time_and_then_features_are_tur
     let enable = || rig.farm.run(["features", "enable", &rig.farm.url(), "all"]);
     for life in rig.living() {
         enable().expect_refusal(&format!("(node{})", life.index));
-        assert!(all_features_are(&rig, "off"));
+        assert!(new_features_are(&rig, "off"));
         life.doom();
         if life.index % 2 == 0 {
             life.leave()
@@ -83,7 +84,7 @@ fn the_previous_release_is_replaced_one_node_at_a_time_and_then_features_are_tur
         rig.work(20);
     }
     enable().expect_success();
-    assert!(all_features_are(&rig, "on"));
+    assert!(new_features_are(&rig, "on"));
     let refused = rig.farm.spawn(4, as_previous);
     refused.wait_for_log("upgrade it");
     assert!(!refused.wait().success());
@@ -108,7 +109,7 @@ fn each_release_replays_the_journals_of_the_other_until_a_feature_is_turned_on()
     // With nobody left, the command joins by itself.
     rig.farm.must(["features", "enable", &rig.farm.url(), "all"]);
     rig.count_tenant();
-    assert!(all_features_are(&rig, "on"));
+    assert!(new_features_are(&rig, "on"));
     (0..2).for_each(|index| drop(rig.mount(index)));
     rig.work(20);
     rig.finish();

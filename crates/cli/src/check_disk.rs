@@ -1,11 +1,12 @@
 //! `allmend check-disk`: tries what fencing needs of a disk, and says what fails.
 
+use std::net::{IpAddr, Ipv4Addr};
 use std::process::ExitCode;
 
 use allmend_cluster::Room;
 use allmend_format::SLOTS_MAX;
 use allmend_iscsi::{Disk, Finding, Verdict};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::connect::DiskArgs;
@@ -13,11 +14,11 @@ use crate::process::{QuitSignals, complain, say};
 
 const EXAMPLES: &str = "\
 It changes no data. Its trials reset the LUN and fill its table of registrations for a moment, so they are not made
-while a volume is mounted. The exit status is 0 only if they were made, and nothing failed.
+while a volume is mounted. The exit status is 0 only if all were made, from two addresses, and nothing failed.
 
 Examples:
-  allmend check-disk iscsi://san1:3260,san2:3260
-  allmend check-disk iscsi://san1:3260 --nodes 200 --chap-file /etc/allmend/chap";
+  allmend check-disk iscsi://san1:3260,san2:3260 --also-from 10.0.0.18
+  allmend check-disk iscsi://san1:3260 --also-from 10.0.0.18 --nodes 200 --chap-file /etc/allmend/chap";
 
 /// Unless it is told a number, it looks for room for this many nodes, and is content with two.
 const NODES_TRIED: u16 = 128;
@@ -32,6 +33,10 @@ pub struct Args {
     /// Fail unless the disk has registrations for this many nodes. [default: count up to 128]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(SLOTS_MAX)))]
     nodes: Option<u16>,
+    /// A second address of this machine that reaches the disk. An array that ties initiator names to addresses is not fit,
+    /// and only shows that to two. [default for a disk on this machine: another loopback address]
+    #[arg(long, value_name = "IP")]
+    also_from: Option<IpAddr>,
     /// Make the trials though the disk holds other software's data. Whatever is using that would get errors.
     // It lets a used LUN be tried before it is formatted; there is nothing to measure. Off, so that a wrong URL disturbs
     // nobody. Turn it on once nothing uses the LUN. See `journal/decisions/proving-a-fence.md`.
@@ -47,6 +52,7 @@ pub struct Args {
 pub fn run(args: Args) -> Result<ExitCode> {
     let is_fit = allmend_env::block_on(async {
         let disk = args.disk.connect_and_warn().await?;
+        let second_address = second_address(disk.local_ip(), args.also_from)?;
         let claims_enough = show(&allmend_cluster::read_claims(&disk).await?);
         let trials = async {
             if !args.assume_dead {
@@ -59,10 +65,32 @@ pub fn run(args: Args) -> Result<ExitCode> {
         let (findings, room) = trials.await.context("cannot try a fence")?;
         let fences = show(&findings);
         let has_room = !fences || show_room(room, args.nodes.unwrap_or(NODES_MIN).into());
-        anyhow::Ok(claims_enough && fences && has_room)
+        if !(claims_enough && fences && has_room) {
+            return Ok(false);
+        }
+        let source = second_address.context(
+            "the disk has passed all that one address can try, but may tie initiator names to addresses; give --also-from \
+             with a second address of this machine, or go on to mkfs, and the second machine's mount makes that trial",
+        )?;
+        anyhow::Ok(show(&[disk.try_second_address(source).await?]))
     })?;
     say!("{} is {}fit for a volume.", args.disk.url, if is_fit { "" } else { "not " });
     Ok(if is_fit { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// The address to try the disk from, besides the `first`.
+fn second_address(first: IpAddr, given: Option<IpAddr>) -> Result<Option<IpAddr>> {
+    let Some(given) = given else {
+        let loopbacks = [1, 2].map(|last| IpAddr::from(Ipv4Addr::new(127, 0, 0, last)));
+        return Ok(loopbacks.into_iter().find(|it| first.is_ipv4() && first.is_loopback() && *it != first));
+    };
+    ensure!(
+        given != first && !given.is_unspecified(),
+        "the disk is reached from {first} anyway; give --also-from another address"
+    );
+    std::net::UdpSocket::bind((given, 0))
+        .with_context(|| format!("{given} is no address of this machine; check --also-from"))?;
+    Ok(Some(given))
 }
 
 /// The `trials` reserve the disk, and only their end undoes that. So they outlast a lost terminal and one request to quit.

@@ -1,5 +1,6 @@
 //! `allmend mount`: runs one node.
 
+mod fitness;
 mod rejoining;
 
 use std::io::ErrorKind;
@@ -349,6 +350,7 @@ impl Args {
                      demand CHAP and give --chap-file, or give --trust-local-users"
                 );
             }
+            self.check_claims(&disk).await.with_context(|| format!("cannot mount {url}"))?;
             Fs::mount(disk, self.config()).await.with_context(|| format!("cannot mount {url}"))
         };
         let fs = tokio::select! {
@@ -357,11 +359,21 @@ impl Args {
             // Stopping here is a crash like any other: the others recover whatever was claimed.
             () = &mut quit => bail!("interrupted before {url} was mounted"),
         };
-        let root = match find_directory(&fs, self.subdir.as_deref().unwrap_or("/".as_ref())).await {
+        let prepare = async {
+            self.try_disk(&fs).await?;
+            let root = find_directory(&fs, self.subdir.as_deref().unwrap_or("/".as_ref())).await;
+            root.context("cannot mount the directory that --subdir names")
+        };
+        let prepared = tokio::select! {
+            biased;
+            prepared = prepare => prepared,
+            () = &mut quit => Err(anyhow!("interrupted before {url} was mounted")),
+        };
+        let root = match prepared {
             Ok(root) => root,
             Err(error) => {
                 fs.unmount().await?;
-                return Err(error.context("cannot mount the directory that --subdir names"));
+                return Err(error);
             }
         };
         let session = match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), link.clone())

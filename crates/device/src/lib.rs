@@ -24,7 +24,7 @@ use bytes::Bytes;
 pub use error::{Error, Result};
 pub use fencing::{Capabilities, DrainMark, Fencing, Preempt, Testimony, Witness};
 pub use stats::{PathState, PathStatus, Stats};
-pub use trials::{Doubt, Finding, Trials, Verdict};
+pub use trials::{Decoy, Doubt, Finding, Login, OtherMachine, Trials, Verdict};
 
 /// The unit of every offset and length, and the most that a disk writes atomically.
 pub const SECTOR_BYTES: usize = 512;

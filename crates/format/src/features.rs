@@ -95,6 +95,9 @@ impl Feature {
         Self::TableCopy,
     ];
 
+    /// Those of release 0.2.0, without which a volume mounts only read-only. No later one is ever added.
+    pub const REQUIRED: &[Self] = Self::ALL.split_at(10).0;
+
     /// Its name, its gain and its numbers.
     pub const fn about(self) -> About {
         let (name, bit, protocol, gain) = match self {

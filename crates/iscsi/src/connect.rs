@@ -147,12 +147,6 @@ pub(crate) async fn open(url: &Url, options: Options) -> Result<Initiator> {
     let unit = unit.map_err(|error| failed(&error))?;
     // LIO also keeps unit attentions by name, so a reader could take one that the node must hear.
     let must_be_alone = unit.fences_by_name && !options.has_fresh_name();
-    if must_be_alone {
-        tracing::warn!(
-            "this disk is Linux's LIO, which lets a fenced session write once another of the same name \
-             registers; never use a name twice, or leave out --initiator-name"
-        );
-    }
     Ok(Initiator {
         shared: Rc::new(Shared {
             session,

@@ -127,6 +127,21 @@ impl Portal {
         Portal { wants_secret: self.wants_secret.clone(), ..portal }
     }
 
+    /// The same portal, with an ISID of its own. It has a name of its own too, unless the name was given.
+    pub fn for_another_session(&self) -> Portal {
+        Portal { options: self.options.for_another_session(), ..self.twin() }
+    }
+
+    /// The same portal, as it is reached from the local address `source`.
+    pub fn sent_from(&self, source: IpAddr) -> Portal {
+        let twin = self.twin();
+        Portal { options: Options { source: Some(source), ..twin.options }, ..twin }
+    }
+
+    pub fn options(&self) -> &Options {
+        &self.options
+    }
+
     pub fn pumps_writes(&self) -> bool {
         self.options.pumps_writes
     }

@@ -126,6 +126,13 @@ pub struct Faults {
     /// loopback network, where an address tells nothing, they are refused while that session is connected.
     // Off, since `mkfs` refuses such a disk. Turn it on afterwards, to test a fence that cannot end a session.
     pub refuses_takeovers: bool,
+    /// A session's name and ISID are refused to another address only, also on the loopback network.
+    // Off, since a second machine's mount refuses such a disk. Turn it on to test that.
+    pub ties_names_to_addresses: bool,
+    /// The disk describes itself as LIO's `fileio` does, if targetcli has made it with its defaults.
+    // Off, since `mkfs` and mounts refuse such a disk. Turn it on to test that. See
+    // `journal/bugs/lio-confirmed-a-failed-write.md`.
+    pub buffers_like_lio: bool,
     /// The disk says that its write cache is volatile. Otherwise it does not say.
     // Off, since `mkfs` refuses a thin disk that does. Turn it on to test that.
     pub declares_volatile_cache: bool,
@@ -225,6 +232,8 @@ impl Default for Faults {
             bars_strangers: false,
             preempts_without_waiting: false,
             refuses_takeovers: false,
+            ties_names_to_addresses: false,
+            buffers_like_lio: false,
             declares_volatile_cache: false,
             restarts_like_lio: false,
             restores_older_keys: false,
@@ -287,7 +296,7 @@ impl Faults {
     }
 
     pub(crate) fn is_lio(&self) -> bool {
-        self.preempts_like_lio || self.restarts_like_lio
+        self.preempts_like_lio || self.restarts_like_lio || self.buffers_like_lio
     }
 
     pub(crate) fn vendor(&self) -> &'static [u8; 8] {

@@ -128,8 +128,11 @@ impl Target {
     }
 
     /// Whether a login as `port` from `peer` would take over somebody else's session.
-    pub fn is_takeover(&self, port: &Port, peer: SocketAddr) -> bool {
-        held(self.ports.lock()).nexuses.get(port).is_some_and(|nexus| nexus.belongs_to_another_than(peer))
+    pub fn is_takeover(&self, port: &Port, peer: SocketAddr, goes_by_address: bool) -> bool {
+        held(self.ports.lock())
+            .nexuses
+            .get(port)
+            .is_some_and(|nexus| nexus.belongs_to_another_than(peer, goes_by_address))
     }
 
     pub fn has_room_for(&self, port: &Port, sessions_max: u32) -> bool {

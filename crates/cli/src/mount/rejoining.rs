@@ -48,7 +48,16 @@ impl Args {
                         .ok(),
                     None => None,
                 };
-                return self.serve_session(&fs, session, metrics, (quit, signals), Some(link)).await;
+                let serve = self.serve_session(&fs, session, metrics, (quit, signals), Some(link));
+                let alert = async {
+                    self.alert_if_unfit(&fs).await;
+                    std::future::pending().await
+                };
+                return tokio::select! {
+                    biased;
+                    served = serve => served,
+                    never = alert => never,
+                };
             }
             Ok(None) => {
                 tracing::info!("{dir} has been unmounted");

@@ -4,5 +4,6 @@ pub(crate) mod doorstep;
 mod drain_mark;
 pub(crate) mod full_table;
 pub(crate) mod join;
+pub(crate) mod mount_trials;
 pub(crate) mod register;
 pub(crate) mod view_batch;
