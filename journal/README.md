@@ -514,6 +514,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An I/O error of LIO was retried for ever](bugs/an-io-error-of-lio-was-retried-for-ever.md)
 - [A failed flush was repeated without its write](bugs/a-failed-flush-was-repeated-without-its-write.md)
 - [LIO confirmed a write that its storage had failed](bugs/lio-confirmed-a-failed-write.md)
+- [The operator's files were misread](bugs/the-operators-files-were-misread.md)
 - [A timeout, or a guess, passed for proof that a write had ended](bugs/a-timeout-passed-for-proof-that-a-write-had-ended.md)
 - [Failovers cost the reservation](bugs/failovers-cost-the-reservation.md)
 - [A successor joined after 10 s, though no member had answered](bugs/a-successor-joined-after-a-timeout.md)

@@ -469,6 +469,14 @@ fn a_secret_in_the_url_is_refused_and_not_repeated() {
     outcome.expect_refusal("--chap-file");
 }
 
+#[test]
+fn the_unit_checks_its_file_and_holds_up_no_login() {
+    let file = UNIT.lines().find_map(|line| line.strip_prefix("EnvironmentFile=")).unwrap();
+    assert!(UNIT.contains(&format!("\nExecStartPre=/usr/bin/allmend check-config {file}\n")));
+    // Its start has no time limit, and logins follow remote-fs.target.
+    assert!(!UNIT.lines().any(|line| line.starts_with("Before=")));
+}
+
 /// The test plays systemd's part, by the unit's own settings.
 #[test]
 fn the_units_command_says_when_it_is_ready_outlives_a_fence_and_a_reload_and_mounts_again_after_a_failure() {

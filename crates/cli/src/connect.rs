@@ -185,7 +185,7 @@ impl DiskArgs {
 }
 
 /// Reads a volume's ID, also with the hyphens of a UUID, or with the colon that `mkfs` and `status` print after it.
-fn parse_volume(text: &str) -> Result<VolumeId, &'static str> {
+pub fn parse_volume(text: &str) -> Result<VolumeId, &'static str> {
     let digits = text.trim().trim_end_matches(':').replace('-', "");
     let is_whole = digits.len() == 32 && digits.bytes().all(|digit| digit.is_ascii_hexdigit());
     match u128::from_str_radix(&digits, 16) {

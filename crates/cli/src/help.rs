@@ -8,7 +8,7 @@ const GROUPS: [(&str, &[&str]); 4] = [
         "To run a volume",
         &["check-disk", "mkfs", "mount", "status", "top", "quota", "trash", "scrub", "grow", "features"],
     ),
-    ("When something is wrong", &["fence", "fsck", "inspect"]),
+    ("When something is wrong", &["check-config", "fence", "fsck", "inspect"]),
     ("To test and package it", &["disk", "bench", "measure", "torture", "manual"]),
 ];
 

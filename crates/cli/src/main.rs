@@ -1,6 +1,7 @@
 //! The `allmend` command. Each subcommand lives in a file of its name.
 
 mod bench;
+mod check_config;
 mod check_disk;
 mod connect;
 mod disk;
@@ -54,6 +55,7 @@ struct Cli {
 #[derive(Subcommand)]
 enum Command {
     Bench(bench::Args),
+    CheckConfig(check_config::Args),
     CheckDisk(check_disk::Args),
     Disk(disk::Args),
     Features(features::Args),
@@ -78,6 +80,7 @@ impl Command {
     fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Bench(args) => bench::run(args),
+            Command::CheckConfig(args) => check_config::run(args),
             Command::CheckDisk(args) => check_disk::run(args),
             Command::Disk(args) => disk::run(args),
             Command::Features(args) => features::run(args),
