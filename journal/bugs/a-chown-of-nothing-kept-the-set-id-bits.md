@@ -1,5 +1,7 @@
 # `chown(-1, -1)` left a program's set-ID bits
 
+What is said to be left on a node without privileges has ended: [such a node is now refused](../decisions/single-user-mounts.md#then-the-refusal).
+
 A node that cannot see the call now [serves no stranger](../decisions/single-user-mounts.md), and the call of a 32-bit program is seen. On a single-user mount the bits still stay if the file has capabilities too and is open for writing.
 
 ## How it showed

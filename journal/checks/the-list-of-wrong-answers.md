@@ -57,10 +57,10 @@ shows that only a change to Linux, Ganesha or Samba, or a power switch, can help
 
 | Line | Bug | End | How, and the test |
 |--:|---|---|---|
-| 68 | [append-by-flag-overwrote-appends](../bugs/append-by-flag-overwrote-appends.md) | open | |
-| 69 | [pages-stay-behind-a-busy-one](../bugs/pages-stay-behind-a-busy-one.md) | open | |
-| 70 | [a-users-mount-goes-by-an-old-mode](../bugs/a-users-mount-goes-by-an-old-mode.md) | open | |
-| 75 | [a-chown-of-nothing-kept-the-set-id-bits](../bugs/a-chown-of-nothing-kept-the-set-id-bits.md) | open | |
+| 68 | [append-by-flag-overwrote-appends](../bugs/append-by-flag-overwrote-appends.md) | refused | Such a node [does not mount](../decisions/single-user-mounts.md), and callers outside its PID namespace open nothing. A write in doubt by any other hidden caller fails. `whoever_cannot_mount_is_told_what_to_do_before_the_disk_is_touched`, `a_caller_outside_its_nodes_container_is_refused_and_does_no_harm`, `nor_does_it_in_an_empty_file` |
+| 69 | [pages-stay-behind-a-busy-one](../bugs/pages-stay-behind-a-busy-one.md) | refused | A node without `CAP_SYS_ADMIN` or `CAP_SYS_PTRACE` does not mount. `whoever_cannot_mount_is_told_what_to_do_before_the_disk_is_touched`. One to which fanotify gives no gate for another reason still does. |
+| 70 | [a-users-mount-goes-by-an-old-mode](../bugs/a-users-mount-goes-by-an-old-mode.md) | refused | A node without file handles does not mount, and a check of an inode that is out of reach fails. `whoever_cannot_mount_is_told_what_to_do_before_the_disk_is_touched` |
+| 75 | [a-chown-of-nothing-kept-the-set-id-bits](../bugs/a-chown-of-nothing-kept-the-set-id-bits.md) | refused | A node without `CAP_SYS_PTRACE` does not mount. `whoever_cannot_mount_is_told_what_to_do_before_the_disk_is_touched` |
 | | [failed-aio-truncated-appends](../bugs/failed-aio-truncated-appends.md) | open | |
 | | [long-append-by-flag-overwrote-itself](../bugs/long-append-by-flag-overwrote-itself.md) | open | |
 

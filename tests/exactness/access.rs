@@ -14,7 +14,7 @@ use rustix::fs::{self as sys, Access, AtFlags, CWD, FileType, Gid, OFlags, Renam
 use rustix::io::{Errno, Result};
 use rustix::thread::{CapabilitySet, CapabilitySets, set_capabilities, set_keep_capabilities};
 
-use super::rig::{Kind, become_user, judge_users_on, set_mode, tries};
+use super::rig::{Kind, become_user, judge_on, set_mode, tries};
 use super::rights::times;
 use crate::common::in_parallel;
 
@@ -260,7 +260,7 @@ fn every_caller_is_allowed_and_refused_what_a_local_file_system_would() {
             "the temporary directory has no ACLs or extended attributes to compare with",
         );
     }
-    judge_users_on(&[Kind::Ordinary, Kind::OldestKernel], 2, |rig| {
+    judge_on(&[Kind::Ordinary, Kind::OldestKernel], 2, |rig| {
         for case in 0..tries(400, 20_000) {
             let rng = &mut SmallRng::seed_from_u64(case as u64);
             let ((what, call), caller, seed) = (CALLS[case % CALLS.len()], Caller::draw(rng), rng.random());

@@ -15,7 +15,8 @@ use rustix::fs::{AtFlags, FallocateFlags, StatxFlags, fallocate, statx};
 use rustix::io::{Errno, ReadWriteFlags, pwritev2};
 
 use super::foreign::hold;
-use super::rig::{Kind, PAGE, confine, read_write};
+use super::refusals::farm_whose_first_node_cannot_trace;
+use super::rig::{PAGE, read_write};
 use crate::common::{Farm, Mapping, Setup, wait_until};
 
 fn append(path: &Path, bytes: &[u8]) {
@@ -542,23 +543,6 @@ fn a_killed_node_leaves_no_half_of_an_append_of_many_segments() {
 }
 
 #[test]
-fn an_append_by_flag_goes_behind_another_nodes_append_though_its_caller_cannot_be_traced() {
-    known_bug("append-by-flag-overwrote-appends", "the log", || {
-        let farm = farm_whose_first_node_cannot_trace();
-        let log = File::create(farm.path(0, "log")).unwrap();
-        append_during(&farm, "fuse.write.begin", b"a", || append_by_flag(&log, b"b"));
-        assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"ab", "the log");
-    });
-}
-
-fn farm_whose_first_node_cannot_trace() -> Farm {
-    let farm = Farm::new(0);
-    farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
-    farm.mount(1);
-    farm
-}
-
-#[test]
 fn an_untraced_append_by_flag_overwrites_nothing_in_a_log_and_plain_writes_go_on() {
     let farm = farm_whose_first_node_cannot_trace();
     fs::write(farm.path(0, "log"), "a").unwrap();
@@ -569,20 +553,20 @@ fn an_untraced_append_by_flag_overwrites_nothing_in_a_log_and_plain_writes_go_on
     });
     let found = (outcome, contents());
     assert!([(Err(Errno::IO), "ab".into()), (Ok(1), "abc".into())].contains(&found), "{found:?}");
-    log.write_all_at(b"de", 1).unwrap();
+    read_write(&farm.path(0, "log")).write_all_at(b"de", 1).unwrap();
     assert_eq!(contents(), "ade");
-    let mut save = File::create(farm.path(0, "log")).unwrap();
-    for part in [b"f", b"g"] {
-        append_during(&farm, "fuse.write.begin", b"x", || save.write_all(part).unwrap());
-    }
-    assert_eq!(contents(), "fg");
-    // An archive's header is filled in afterwards.
-    save.write_all_at(b"h", 0).unwrap();
-    append_during(&farm, "fuse.write.begin", b"x", || save.write_all(b"i").unwrap());
-    append_during(&farm, "fuse.setattr.begin", b"x", || save.set_len(3).unwrap());
-    assert_eq!(contents(), "hgi");
-    drop((log, save));
+    drop(log);
     farm.finish();
+}
+
+#[test]
+fn nor_does_it_in_an_empty_file() {
+    let farm = farm_whose_first_node_cannot_trace();
+    let log = File::create(farm.path(0, "log")).unwrap();
+    append_during(&farm, "fuse.write.begin", b"a", || {
+        assert_eq!(pwritev2(&log, &[IoSlice::new(b"b")], 0, ReadWriteFlags::APPEND), Err(Errno::IO))
+    });
+    assert_eq!(fs::read(farm.path(1, "log")).unwrap(), b"a");
 }
 
 #[test]

@@ -24,6 +24,7 @@ mod overlays;
 mod pins;
 mod privileges;
 mod rare_calls;
+mod refusals;
 pub mod rig;
 mod rights;
 mod rings;

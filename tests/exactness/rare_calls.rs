@@ -6,7 +6,7 @@ use std::os::unix::fs::{MetadataExt, chown, fchown};
 use allmend_env::known_bug;
 use rustix::fs::{self as sys, FallocateFlags, XattrFlags};
 
-use super::rig::{Kind, as_user, confine, judge_users_on, read_write, set_mode};
+use super::rig::{Kind, as_user, judge_on, read_write, set_mode};
 use crate::common::Farm;
 
 const OWNER: u32 = 7001;
@@ -14,7 +14,7 @@ const STRANGER: u32 = 7002;
 
 #[test]
 fn a_sticky_bit_that_another_node_has_cleared_protects_no_attribute() {
-    judge_users_on(&[Kind::Ordinary, Kind::OldestKernel], 2, |rig| {
+    judge_on(&[Kind::Ordinary, Kind::OldestKernel], 2, |rig| {
         let dir = rig.path(0, "dir");
         fs::create_dir(&dir).unwrap();
         for _ in 0..3 {
@@ -29,7 +29,7 @@ fn a_sticky_bit_that_another_node_has_cleared_protects_no_attribute() {
 
 #[test]
 fn a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused() {
-    judge_users_on(&[Kind::Ordinary, Kind::OldestKernel], 1, |rig| {
+    judge_on(&[Kind::Ordinary, Kind::OldestKernel], 1, |rig| {
         let path = rig.path(0, "program");
         fs::write(&path, []).unwrap();
         chown(&path, Some(OWNER), Some(OWNER)).unwrap();
@@ -56,62 +56,6 @@ fn a_chown_that_names_nobody_clears_the_set_id_bits_or_is_refused() {
         let allocated = as_user(STRANGER, &[], || sys::fallocate(&file, FallocateFlags::empty(), 0, 1));
         rig.check_eq((allocated, mode()), (Ok(()), 0o777), "a stranger's fallocate");
     });
-}
-
-#[test]
-fn a_chown_that_names_nobody_is_known_for_one_though_the_node_cannot_see_its_caller() {
-    let farm = Farm::new(0);
-    let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
-    node.wait_until_mounted();
-    let path = node.path("program");
-    let file = File::create(&path).unwrap();
-    fchown(&file, Some(OWNER), Some(OWNER)).unwrap();
-    let mode = || file.metadata().unwrap().mode() & 0o7777;
-    set_mode(&path, 0o6755);
-    fchown(&file, None, None).unwrap();
-    assert_eq!(mode(), 0o755, "the bits have stayed");
-
-    // The kernel sends the same request before this call, and for root only if the file has capabilities.
-    let allocate = || sys::fallocate(&file, FallocateFlags::empty(), 0, 1);
-    let raw_sockets = [0x0200_0001_u32, 1 << 13, 0, 0, 0].map(u32::to_le_bytes).concat();
-    set_mode(&path, 0o6755);
-    sys::fsetxattr(&file, "security.capability", &raw_sockets, XattrFlags::empty()).unwrap();
-    assert_eq!((allocate(), mode()), (Ok(()), 0o6755), "root's fallocate");
-}
-
-#[test]
-fn a_strangers_chown_that_names_nobody_is_refused_though_the_node_cannot_see_its_caller() {
-    let farm = Farm::new(0);
-    let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
-    node.wait_until_mounted();
-    let file = File::create(node.path("program")).unwrap();
-    set_mode(&node.path("program"), 0o6755);
-    assert!(as_user(STRANGER, &[], || fchown(&file, None, None).is_err()), "it was allowed");
-    assert_eq!(file.metadata().unwrap().mode() & 0o7777, 0o6755, "the refused call has taken the bits");
-}
-
-/// A single-user mount keeps other users out, but not from a descriptor that they are handed.
-#[test]
-fn another_users_change_of_contents_leaves_no_set_id_bits_though_the_node_cannot_see_its_caller() {
-    let farm = Farm::new(0);
-    let node = farm.spawn(0, |command| confine(Kind::NoPtrace, command));
-    node.wait_until_mounted();
-    let file = File::create(node.path("program")).unwrap();
-    fchown(&file, Some(OWNER), Some(OWNER)).unwrap();
-    let changes: [fn(&File) -> rustix::io::Result<()>; 2] = [
-        |file| sys::fallocate(file, FallocateFlags::empty(), 0, 1),
-        |file| rustix::io::pwrite(file, b"x", 0).map(drop),
-    ];
-    for (user, change) in [OWNER, STRANGER].into_iter().flat_map(|user| changes.map(|it| (user, it))) {
-        file.set_len(0).unwrap();
-        set_mode(&node.path("program"), 0o6777);
-        let (outcome, after) = (as_user(user, &[], || change(&file)), file.metadata().unwrap());
-        let seen = (outcome, after.len(), after.mode() & 0o7777);
-        assert!(
-            [(Ok(()), 1, 0o777), (Err(rustix::io::Errno::ACCESS), 0, 0o6777)].contains(&seen),
-            "{user}: {seen:?}"
-        );
-    }
 }
 
 #[test]

@@ -15,7 +15,7 @@ use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use allmend_torture::calls::has_readable_io_uring;
 
 use super::foreign::hold;
-use super::rig::{Kind, PAGE, beside, confine, read_write, test_name};
+use super::rig::{PAGE, beside, read_write, test_name};
 use crate::common::{Farm, Mapping, Setup, contents, wait_until};
 
 // Operations.
@@ -621,7 +621,6 @@ fn an_empty_file_survives_its_node_after_the_close_of_a_direct_descriptor() {
         return;
     }
     expect_confirmed(b"", open_directly);
-    expect_confirmed_on(farm_that_cannot_trace(), b"", open_directly);
 }
 
 #[test]
@@ -632,24 +631,6 @@ fn a_truncate_survives_its_node_after_the_close_of_a_direct_descriptor() {
     expect_confirmed(b"", |ring, farm| {
         fs::write(farm.path(0, "frame"), "old").unwrap();
         open_directly_with(ring, farm, libc::O_TRUNC);
-    });
-}
-
-fn farm_that_cannot_trace() -> Farm {
-    let farm = Farm::new(0);
-    farm.spawn(0, |command| confine(Kind::NoPtrace, command)).wait_until_mounted();
-    farm.mount(1);
-    farm
-}
-
-#[test]
-fn a_write_through_a_direct_descriptor_survives_a_node_that_cannot_trace_its_caller() {
-    if is_left_to_another_process() {
-        return;
-    }
-    expect_confirmed_on(farm_that_cannot_trace(), b"pixels", |ring, farm| {
-        open_directly(ring, farm);
-        write_directly(ring, b"pixels");
     });
 }
 
@@ -677,12 +658,12 @@ fn a_write_survives_the_close_of_a_registered_descriptor_while_the_ordinary_one_
 }
 
 #[test]
-fn a_direct_write_through_a_direct_descriptor_survives_a_node_that_cannot_trace_its_caller() {
+fn a_direct_write_through_a_direct_descriptor_survives_its_node() {
     if is_left_to_another_process() {
         return;
     }
 
-    expect_confirmed_on(farm_that_cannot_trace(), b"pixels", |ring, farm| {
+    expect_confirmed(b"pixels", |ring, farm| {
         open_directly_with(ring, farm, libc::O_CREAT | libc::O_DIRECT | libc::O_NONBLOCK);
         write_directly(ring, b"pixels");
     });

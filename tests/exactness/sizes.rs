@@ -10,9 +10,7 @@ use allmend_torture::calls::{Way, has_io_uring};
 use rustix::fs::{FallocateFlags, fallocate};
 use rustix::io::Errno;
 
-use super::rig::{
-    Kind, PAGE, Rig, beside, confine, judge, judge_confined, judge_mapped, judge_on, read_write, tries,
-};
+use super::rig::{Kind, PAGE, Rig, beside, judge, judge_mapped, judge_on, judge_users, read_write, tries};
 use crate::common::{Farm, Mapping, contents, in_parallel, wait_until};
 
 /// How the file comes to end one page later, or earlier.
@@ -76,7 +74,7 @@ fn read_after_each_change(node: usize, name: &str) {
             }
         }
     };
-    judge_confined(2, scenario);
+    judge_users(2, scenario);
     judge_mapped(2, scenario);
 }
 
@@ -171,7 +169,7 @@ fn a_reader_gets_neither_zeros_nor_an_error_while_another_node_saves_over_the_fi
 /// Each save leaves node 0's kernel with too large a size, and its appends keep that kernel from taking a smaller one.
 fn look_beside_an_appender(by_mapping: bool) {
     const LINE: &[u8] = b"appended";
-    judge_on(&[Kind::Ordinary, Kind::NoHandles], 2, |rig| {
+    judge_on(&[Kind::Ordinary], 2, |rig| {
         fs::write(rig.path(0, "log"), [1; 8 * PAGE]).unwrap();
         let open = |node| File::options().append(true).open(rig.path(node, "log")).unwrap();
         let (appender, saver, reader) = (open(0), open(1), File::open(rig.path(0, "log")).unwrap());
@@ -439,10 +437,9 @@ fn zeroing_the_last_page_succeeds_just_after_a_truncate_through_another_name_or_
 }
 
 /// The file is shortened once no path leads to node 1's mount, where it is still open.
-fn shorten_on_a_detached_mount(kind: Kind, look: impl FnOnce(File)) {
-    let farm = Farm::new(1);
-    let node = farm.spawn(1, |command| confine(kind, command));
-    node.wait_until_mounted();
+fn shorten_on_a_detached_mount(look: impl FnOnce(File)) {
+    let farm = Farm::new(2);
+    let node = farm.node(1);
     fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
     let file = File::open(node.path("file")).unwrap();
     rustix::mount::unmount(node.root(), rustix::mount::UnmountFlags::DETACH).unwrap();
@@ -452,18 +449,9 @@ fn shorten_on_a_detached_mount(kind: Kind, look: impl FnOnce(File)) {
     look(file);
 }
 
-fn seek_on_a_detached_mount(kind: Kind) {
-    shorten_on_a_detached_mount(kind, |mut file| assert_eq!(file.seek(SeekFrom::End(0)).ok(), Some(1)));
-}
-
 #[test]
 fn a_seek_on_a_detached_mount_finds_the_end_that_another_node_has_set() {
-    seek_on_a_detached_mount(Kind::Ordinary);
-}
-
-#[test]
-fn a_seek_on_a_detached_mount_without_file_handles_finds_the_end() {
-    seek_on_a_detached_mount(Kind::NoHandles);
+    shorten_on_a_detached_mount(|mut file| assert_eq!(file.seek(SeekFrom::End(0)).ok(), Some(1)));
 }
 
 #[test]
@@ -473,8 +461,7 @@ fn a_mapping_that_has_outlived_its_descriptor_on_such_a_mount_shows_the_last_pag
         drop(file);
         assert!(mapping.can_be_read(), "the last page");
     };
-    let scene = move || shorten_on_a_detached_mount(Kind::NoHandles, look);
-    allmend_env::known_bug("reads-gave-zeros-past-the-end", "the last page", scene);
+    shorten_on_a_detached_mount(look);
 }
 
 /// The kernel answers `FIONREAD`, and places a lock that counts from the end, without asking for the size.

@@ -308,26 +308,26 @@ fn nor_if_its_node_hears_only_later_that_its_last_heartbeat_had_landed() {
 fn the_mount_dies_if_a_loser_cannot_be_kept_from_it() {
     let rig = Rig::new(&[]);
     rig.put("lost", "old");
-    // The node gets a PID namespace of its own, so that it cannot see who calls.
+    // The node gets a PID namespace of its own, whose `init` takes the lock.
     rig.node(0).leave();
     let mount = rig.spawn(0, |command| {
         let mut inside = std::process::Command::new("unshare");
-        inside.args(["--pid", "--kill-child", "--mount-proc", "sh", "-c", r#""$@"; echo "exit $?""#, "sh"]);
+        let init = r#"import fcntl, os, subprocess, sys, time
+mount = subprocess.Popen(sys.argv[2:])
+while not os.path.exists(sys.argv[1]): time.sleep(0.005)
+fcntl.flock(os.open(sys.argv[1], os.O_RDONLY), fcntl.LOCK_EX); print('init has locked'); print('exit', mount.wait())"#;
+        inside.args(["--pid", "--kill-child", "--mount-proc", "python3", "-uc", init]).arg(rig.path(0, "lost"));
         inside.arg(command.get_program()).args(command.get_args());
         inside.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
         *command = inside;
     });
     mount.wait_until_mounted();
     let shell = allmend_rig::child_of(rustix::process::Pid::from_raw(mount.pid() as i32).unwrap()).unwrap();
-    let job = rig.job(&format!(
-        "fd = os.open('/proc/{}/root' + ROOT + 'lost', os.O_RDONLY); fcntl.flock(fd, fcntl.LOCK_EX); pause()",
-        shell.as_raw_pid()
-    ));
+    mount.wait_for_log("init has locked");
     let node = allmend_rig::child_of(shell).and_then(allmend_rig::child_of).unwrap();
     rustix::process::kill_process(node, crate::common::Signal::KILL).unwrap();
     mount.wait_for_log("cannot be kept from the mount");
     mount.wait_for_log("exit 1");
-    job.expect(&[]);
     mount.wait();
     rig.finish();
 }

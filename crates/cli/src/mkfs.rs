@@ -67,8 +67,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// The user and group of this process, who are to own the root directory. They could not be given it later:
-/// a mount made by a user admits nobody else, so not even root could `chown` it.
+/// The user and group of this process, who are to own the root directory.
 pub fn caller() -> (u32, u32) {
     (rustix::process::geteuid().as_raw(), rustix::process::getegid().as_raw())
 }

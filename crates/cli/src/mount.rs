@@ -15,11 +15,9 @@ use allmend_env::net::Listener;
 use allmend_format::Protocols;
 use allmend_fs::{Config, FileId, Fs};
 use allmend_monitor::Reporter;
-use allmend_mount::{Care, Ending, Link, Session};
+use allmend_mount::{Care, Ending, Link, Session, expect_privileges};
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use rustix::fs::{Access, AtFlags, CWD, StatxAttributes, StatxFlags};
-use rustix::io::Errno;
-use rustix::process::geteuid;
+use rustix::fs::{AtFlags, CWD, StatxAttributes, StatxFlags};
 
 use crate::connect::DiskArgs;
 use crate::process::{QuitSignals, quit_signal, raise_file_limit, raise_priority, reserve_descriptors};
@@ -30,6 +28,7 @@ Examples:
   allmend mount iscsi://127.0.0.1:3260 /mnt/farm --trust-local-users
   allmend mount iscsi://san1:3260 /mnt/farm --chap-file /etc/allmend/chap --name render17 --cache-size 1G
 
+It must run as root. In a container it needs SYS_ADMIN, SYS_PTRACE and DAC_READ_SEARCH.
 It stays in the foreground. SIGTERM or umount leaves the cluster cleanly, with exit code 0, or 1 if
 stores to mapped files were lost. A node that has been fenced exits with 1, and its mount fails every
 call until it is mounted again. While the disk is away a node cannot leave; a second SIGTERM ends it.
@@ -204,16 +203,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return Ok(ExitCode::SUCCESS);
     }
     args.config().cluster.timing.check().map_err(|rule| anyhow!("{rule}; see `allmend mount --help`"))?;
-    ensure!(geteuid().is_root() || !(args.suid || args.dev), "only root can give --suid or --dev; use sudo");
     raise_file_limit();
     reserve_descriptors(2 * u64::from(allmend_format::SLOTS_MAX));
     raise_priority();
     if args.rejoin && !Link::is_expected() {
-        if let Some(notice) = allmend_mount::single_user_notice().filter(|_| !args.reload) {
-            ensure!(
-                !crate::mounts::serves_everyone(&args.dir),
-                "cannot take over a mount for all users: {notice}"
-            );
+        if !args.reload && crate::mounts::serves_everyone(&args.dir) {
+            expect_privileges().context("cannot take over the running mount")?;
         }
         return args.supervise();
     }
@@ -251,16 +246,14 @@ fn seal(dir: &Path) {
 
 /// Finds what the mount would fail on later. That spares the cluster a node that joins only to leave.
 fn check(dir: &Path) -> Result<()> {
+    expect_privileges()?;
     if !allmend_mount::is_dead(dir) {
         check_vacant(dir)?;
     }
-    match rustix::fs::access("/dev/fuse", Access::READ_OK | Access::WRITE_OK) {
-        Err(Errno::NOENT) => {
-            bail!("there is no /dev/fuse; run `modprobe fuse`, or give the container --device /dev/fuse")
-        }
-        Err(Errno::ACCESS) => bail!("you may not use /dev/fuse; use sudo, or give it mode 666 as is usual"),
-        _ => {}
-    }
+    ensure!(
+        Path::new("/dev/fuse").exists(),
+        "there is no /dev/fuse; run `modprobe fuse`, or give the container --device /dev/fuse"
+    );
     Ok(())
 }
 
@@ -275,10 +268,6 @@ fn check_vacant(dir: &Path) -> Result<()> {
     if attributes.contains(StatxAttributes::MOUNT_ROOT) && rustix::fs::statfs(dir)?.f_type == FUSE_MAGIC {
         bail!("a running mount is there already; unmount it, or choose another directory");
     }
-    ensure!(
-        geteuid().is_root() || rustix::fs::access(dir, Access::WRITE_OK) != Err(Errno::ACCESS),
-        "you may not write to it; choose a directory of your own, or use sudo"
-    );
     Ok(())
 }
 
@@ -336,7 +325,7 @@ impl Args {
             None => None,
         };
         let join = async {
-            let is_wary = !self.disk.trust_local_users && allmend_mount::single_user_notice().is_none();
+            let is_wary = !self.disk.trust_local_users;
             if is_wary {
                 self.disk.expect_no_stranger()?;
             }
@@ -376,20 +365,14 @@ impl Args {
                 return Err(error);
             }
         };
-        let session = match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), link.clone())
-            .await
-        {
-            Ok(session) => session,
-            Err(error) => {
-                fs.unmount().await?;
-                ensure!(error.kind() != ErrorKind::Unsupported, "cannot mount on {dir}: {error}");
-                return Err(error)
-                    .with_context(|| format!("cannot mount on {dir}; that takes root (in a container, --cap-add SYS_ADMIN) or the package fuse3"));
-            }
-        };
-        if let Some(notice) = allmend_mount::single_user_notice() {
-            tracing::warn!("{notice}");
-        }
+        let session =
+            match Session::mount(fs.clone(), &self.dir, &self.options(Some(root)), link.clone()).await {
+                Ok(session) => session,
+                Err(error) => {
+                    fs.unmount().await?;
+                    return Err(error).with_context(|| format!("cannot mount on {dir}"));
+                }
+            };
         self.serve_session(&fs, session, metrics, (quit, signals), link).await
     }
 

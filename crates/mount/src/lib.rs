@@ -14,6 +14,7 @@ mod device;
 mod fanotify;
 mod mountpoint;
 mod polling;
+mod privileges;
 mod rejoin;
 mod session;
 mod threads;
@@ -22,8 +23,8 @@ mod watchdog;
 use allmend_fuse::{Mappings, Terms};
 
 pub use device::waker::main_of_waker;
-pub use mountpoint::audience::single_user_notice;
 pub use mountpoint::{Mount, MountTable, clear_dead, is_dead, seal_for_good, seal_if_empty};
+pub use privileges::expect_privileges;
 pub use rejoin::heir::Heir;
 pub use rejoin::link::{Care, Exit, Link};
 pub use rejoin::supervisor::Supervisor;

@@ -173,11 +173,6 @@ impl Attributes {
         self.rights.crossed_for.take();
     }
 
-    /// Whether what was last told has been sent in a reply that the kernel may store.
-    pub(super) fn is_stored(&self) -> bool {
-        self.settled_from.get().is_some()
-    }
-
     /// Notes that the inode may hold something else than `told`.
     pub(super) fn unsettle(&self) {
         self.settled_from.set(None);
@@ -325,17 +320,14 @@ impl Cache {
             // A notification would make the kernel discard this reply, or be undone by it.
             inode.file.receipts.add(self.receipts.expect(thread));
         }
-        let is_unsettled = state.settled_from.get().is_none();
-        if is_unsettled
-            && state.told() == new
-            && (!must_be_stored || state.rights.is_in_lull(self.receipts.expect(thread)))
-        {
-            state.settled_from.set(Some(now() + LATE_MAX));
-        }
         let has_asked_since = state.uncrossed.replace(Some(thread)) == Some(thread)
             || state.rights.crossed_for.get() == Some(thread)
             || state.expired_at.get() == Instant::ZERO
             || state.expired_at.get().elapsed() >= LATE_MAX;
+        let is_unsettled = state.settled_from.get().is_none();
+        if is_unsettled && state.told() == new && (!must_be_stored || has_asked_since) {
+            state.settled_from.set(Some(now() + LATE_MAX));
+        }
         // After a new mode another may follow, which would have to wait the timeout out.
         let is_calm = !must_be_stored && inode.writers.get() == 0 && state.rights.have_stood();
         if thread != 0 && has_asked_since && is_calm && state.told() == new {

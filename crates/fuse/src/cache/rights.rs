@@ -7,17 +7,14 @@
 //!    `stat` of its own, which it repeats until then. Writes and ACLs, whose replies would cross that, wait meanwhile.
 //! 2. **The kernel keeps no ACL of a file.** It would show one without a timeout (`get_inode_acl`). For directories, see `gates`.
 //!
-//! An ordinary user's node can reach only what is open, or is a caller's working directory. Any other inode is given a
-//! reply that it may store, and then a *lull*, in which writes and ACLs wait too. That first reply may have been crossed
-//! already. But a call by path asks again before it checks, and that request begins and ends in the lull.
-//! An ACL that is read while such an inode has an old mode begins a lull too, so that it crosses not even the first request.
+//! A check fails if the node cannot reach its inode.
 
-use std::cell::{Cell, RefCell, RefMut};
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_env::{Instant, failpoint, now, pause_for, reached, sleep, spawn, timeout};
-use allmend_fs::{Attr, Permissions};
+use allmend_env::{Instant, failpoint, now, reached, sleep, spawn, timeout};
+use allmend_fs::Attr;
 use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use rustix::io::Errno;
@@ -46,14 +43,11 @@ const THREADS_MAX: usize = 1024;
 /// So many of the inodes of a file that is not open are given its new owner. Each takes a thread.
 const ALIASES_MAX: usize = 16;
 
-/// What `stat` shows for an id that the node's user namespace does not have.
-const OVERFLOW_ID: u32 = 65534;
-
 /// How a try to store a mode and an owner has ended.
 #[derive(PartialEq, Eq)]
 enum Storing {
     Done,
-    /// The node cannot open the inode, or cannot see its owner. Another try would do no better.
+    /// The node cannot open the inode. Another try would do no better.
     OutOfReach,
     OutOfTime,
 }
@@ -76,28 +70,12 @@ pub struct StoredRights {
     storing: Mutex<()>,
     /// Held while its `stat` waits for the file.
     own_stat: Mutex<()>,
-    lull: RefCell<Option<Box<Lull>>>,
     /// The thread whose ACL came with the inode's last notification, which so cannot have crossed its next request.
     pub crossed_for: Cell<Option<u32>>,
     /// Since when lookups have waited in vain for the file's.
     pub withheld_since: Cell<Option<Instant>>,
     /// Until when a check does not wait for the directory's owner.
     pub hurry_until: Cell<Instant>,
-}
-
-#[derive(Default)]
-struct Lull {
-    end: Instant,
-    /// Those that have had a reply in it.
-    threads: FxHashSet<u32>,
-    /// The reply that nothing has crossed.
-    stored_by: Option<Rc<Receipt>>,
-}
-
-impl Lull {
-    fn has_passed(&self) -> bool {
-        self.end <= now() || self.stored_by.as_ref().is_some_and(|reply| reply.is_in())
-    }
 }
 
 impl StoredRights {
@@ -141,35 +119,10 @@ impl StoredRights {
         answer.await
     }
 
-    fn is_lull(&self) -> bool {
-        self.lull.borrow().as_ref().is_some_and(|lull| !lull.has_passed())
-    }
-
-    /// The lull that has yet to pass, or a new one.
-    fn present_lull(&self) -> RefMut<'_, Box<Lull>> {
-        RefMut::map(self.lull.borrow_mut(), |lull| {
-            lull.take_if(|lull| lull.has_passed());
-            lull.get_or_insert_with(|| Box::new(Lull { end: now() + WAIT_MAX, ..Lull::default() }))
-        })
-    }
-
-    /// Notes a reply with them, where the node cannot store them itself. Whether nothing can cross it.
-    pub(super) fn is_in_lull(&self, reply: Rc<Receipt>) -> bool {
-        let mut lull = self.present_lull();
-        let is_safe = !lull.threads.insert(reply.thread()) || self.crossed_for.get() == Some(reply.thread());
-        if is_safe {
-            (lull.end, lull.stored_by) = (now() + WAIT_MAX, Some(reply));
-        }
-        is_safe
-    }
-
-    /// Lets the node finish storing them, if it is doing so, or a lull pass.
+    /// Lets the node finish storing them, if it is doing so.
     pub async fn outlast_storing(&self) {
         if self.are_being_stored() {
             drop(Box::pin(self.storing.lock()).await);
-        }
-        while self.is_lull() {
-            Box::pin(sleep(LOOK_AFTER)).await;
         }
     }
 }
@@ -214,17 +167,14 @@ impl Cache {
             }
             // The kernel stores some replies however late they are.
             inode.file.receipts.wait(&*self.kernel).await;
-            let look = self.kernel.rights_of(inode.id, is_open());
+            let look = self.kernel.rights_of(inode.id);
             let seen = match timeout(time_left().max(WAIT_MAX), look).await {
                 Ok(Some(seen)) => seen,
-                // The way by name leads through the root, which the caller itself may have locked.
-                Err(_) if !self.needs_name(inode).await => return Storing::OutOfTime,
-                Ok(None) | Err(_) => return Storing::OutOfReach,
+                Ok(None) => return Storing::OutOfReach,
+                Err(_) => return Storing::OutOfTime,
             };
             if seen == rights_in(&inode.attributes.told()) {
                 state.are_behind.set(false);
-            } else if [seen.uid, seen.gid].contains(&OVERFLOW_ID) && began.elapsed() >= WAIT_MAX {
-                return Storing::OutOfReach;
             } else {
                 reached("the node gave the kernel a new mode or owner");
                 let next = now() + RETRY;
@@ -235,20 +185,19 @@ impl Cache {
         Storing::Done
     }
 
-    /// Whether the node is seen to have no way to `inode` but a lookup.
-    async fn needs_name(&self, inode: &Inode) -> bool {
-        matches!(timeout(WAIT_MAX, self.kernel.rights_of(inode.id, false)).await, Ok(None))
-    }
-
     /// The same for a reply by which the kernel may check a caller. If the size is wrong too, the node's `stat` needs the
     /// file's lock, which a stalled disk or a silent node can withhold. That is waited out, and no write is held back meanwhile.
     ///
-    /// False if the inode is out of reach, and so needs a lull.
+    /// False if the inode is out of reach, on a mount that an earlier release has made without file handles.
     pub(super) async fn insist_on_rights(&self, inode: &Inode) -> Result<bool, Errno> {
         for _ in 0..STORE_TRIES {
             match self.try_to_store_rights(inode).await {
                 Storing::OutOfTime => reached("a new mode or owner waited for its file's lock"),
-                ended => return Ok(ended == Storing::Done),
+                Storing::Done => return Ok(true),
+                Storing::OutOfReach if self.predates_refusals.get() && !self.kernel.can_expire_names() => {
+                    return Ok(false);
+                }
+                Storing::OutOfReach => break,
             }
             drop(inode.attributes.rights.own_stat.lock().await);
         }
@@ -260,9 +209,8 @@ impl Cache {
     async fn await_rights(&self, inode: &Inode) {
         let on_their_way = &inode.attributes.rights.on_their_way;
         let Some(receipt) = on_their_way.borrow().clone() else { return };
-        let is_stored = async || {
-            self.kernel.rights_of(inode.id, false).await == Some(rights_in(&inode.attributes.told()))
-        };
+        let is_stored =
+            async || self.kernel.rights_of(inode.id).await == Some(rights_in(&inode.attributes.told()));
         tokio::select! {
             biased;
             () = receipt.wait(&*self.kernel) => {}
@@ -322,31 +270,6 @@ impl Cache {
             let this = this.clone();
             spawn(async move { this.store_rights(&inode).await });
         }
-    }
-
-    /// Holds back an ACL of a file that has these `present` permissions, if its inode has others and the node cannot store
-    /// them. Its notification could cross a request that has yet to be read. True if they have been stored meanwhile.
-    pub async fn make_way_for_rights(&self, inode: &Inode, present: &Permissions) -> bool {
-        let (state, &Permissions { mode, uid, gid, .. }) = (&inode.attributes, present);
-        let is_behind = || {
-            rights_in(&state.told()) != Rights { mode, uid, gid }
-                || state.rights.are_behind.get() && !state.is_stored()
-        };
-        let is_open = self.is_in_use(inode) && !inode.file.id.is_directory();
-        if !is_behind() || is_open || !self.needs_name(inode).await || !is_behind() {
-            return false;
-        }
-        let stored = || state.is_stored().then(|| rights_in(&state.told()));
-        let stored_before = stored();
-        state.rights.present_lull();
-        while state.rights.is_lull() {
-            // The lull passes with a receipt, which comes in late unless it is asked for.
-            pause_for(LOOK_AFTER, inode.file.receipts.wait(&*self.kernel)).await;
-            sleep(LOOK_AFTER).await;
-        }
-        self.hear_backlog().await;
-        // The old ones stay stored for as long as nobody asks for the new.
-        stored().is_some() && stored() != stored_before
     }
 
     /// Must come just before a reply with an ACL, or with the word that there is none. The caller still gets it.

@@ -32,8 +32,7 @@ use crate::protocol::abi::NodeId;
 /// A shelf takes two descriptors, and so counts for at least this many pages.
 const SHELF_PAGES_MIN: usize = 8;
 
-/// How long the node tries to get at some pages. An ordinary user's way to them leads through the lock of the root
-/// directory, which a call may hold that waits for their write-back.
+/// How long the node tries to get at some pages.
 const REACH_MAX: Duration = Duration::from_secs(3);
 
 /// How many calls take pages at a time. Each has two threads.

@@ -14,7 +14,6 @@ use super::handles::OpenFile;
 use super::{Adapter, errno};
 use crate::cache::inodes::Inode;
 use crate::cache::pieces::{Append, Ended, PIECES_MAX};
-use crate::cache::size::Found;
 use crate::kernel::{Place, Write, WriteCall};
 use crate::protocol::abi::TRANSFER_BYTES_MAX;
 
@@ -44,14 +43,14 @@ impl OpenFile {
 }
 
 impl Adapter {
-    /// Puts a write in its place. Returns whether that may have been another than its offset. `found` compares the size
-    /// that its call has found with that offset.
+    /// Puts a write in its place. Returns whether that may have been another than its offset. It is no append if its call
+    /// `has_found_more` than that offset for a size.
     pub(super) async fn put(
         &self,
         inode: &Inode,
         open: &OpenFile,
         write: &Write,
-        found: Found,
+        has_found_more: bool,
         sender: &dyn Caller,
     ) -> Result<bool, Errno> {
         let (writing, kernel, offset) =
@@ -63,7 +62,6 @@ impl Adapter {
         }
         // `RWF_APPEND` looks like a write at a size that the kernel has had, and `RWF_NOAPPEND` like an append elsewhere.
         let may_append = inode.size.may_have_been(offset);
-        let is_saving = open.rereads.written.is_saving(offset, may_append);
         let is_astray =
             write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
         // Each page gives a request at least one byte.
@@ -115,15 +113,10 @@ impl Adapter {
             at = match call.as_ref().map(|it| it.place) {
                 Some(Place::Offset) => WriteAt::Offset(offset),
                 place if write.is_appender || place == Some(Place::End) => WriteAt::End,
-                Some(Place::Doubtful) if found != Found::More => {
+                Some(Place::Doubtful) if !has_found_more => {
                     Box::pin(self.unless_overwriting(open, write)).await?
                 }
-                // Two jobs that save one file at once must both succeed.
-                Some(Place::Unknown)
-                    if found == Found::MayBeCurrent
-                        && !is_saving
-                        && self.cache.is_call_hidden(write.thread).await =>
-                {
+                Some(Place::Unknown) if !has_found_more && kernel.hides_call(write.thread).await => {
                     Box::pin(self.unless_overwriting(open, write)).await?
                 }
                 _ => WriteAt::Offset(offset),

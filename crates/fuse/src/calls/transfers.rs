@@ -210,7 +210,7 @@ impl Adapter {
             return self.cache.write_backs.count(write_back).await.and(written);
         }
 
-        let found = inode.size.compare_found(offset, open.opened_at.get());
+        let has_found_more = inode.size.has_found_more(offset, open.opened_at.get());
         failpoint("fuse.write.begin").await;
         let has = |flag| file_flags as libc::c_int & flag != 0;
         let (thread, mut sender) = (request.header.thread, self.sender(request));
@@ -245,7 +245,7 @@ impl Adapter {
             Box::pin(self.cache.clear_strays(file, first_page, thread)).await;
         }
         let confirmation = self.fs.confirmation(&open.handle);
-        let may_be_append = self.put(inode, &open, &write, found, &sender).await?;
+        let may_be_append = self.put(inode, &open, &write, has_found_more, &sender).await?;
         open.rereads.written.note(offset, size.into(), by);
         failpoint("fuse.write.before_reply").await;
         if self.confirms_everything() && !has(libc::O_DSYNC) {

@@ -16,9 +16,6 @@ pub const WAIT_FOR_UNSEEN: std::time::Duration = std::time::Duration::from_milli
 
 /// The programs that use a mount.
 pub trait Callers {
-    /// False for a caller outside the node's PID namespace, whose credentials cannot be read, unless it is the node's own user.
-    fn serves(&self, thread: u32, uid: u32) -> bool;
-
     /// The credentials of `thread`, which is waiting for a reply and has called itself this user and group.
     /// `None` if they cannot be learned.
     fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials>;

@@ -81,8 +81,8 @@ pub trait Kernel: Callers + Watchdog {
     /// An inode's `i_size`, by a call that sends no request for it. `None` if it cannot be reached.
     fn size_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<u64>>;
 
-    /// The same for the attributes by which it checks permissions. Unless the inode `is_open`, only a file handle is tried.
-    fn rights_of(&self, inode: NodeId, is_open: bool) -> LocalBoxFuture<'static, Option<Rights>>;
+    /// The same for the attributes by which it checks permissions.
+    fn rights_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<Rights>>;
 
     /// Starts a `stat` of the node's own that must send a request. Once that call has returned, the result is its thread.
     fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32>;
@@ -193,12 +193,4 @@ pub enum Walk {
     Thwarted,
     /// Another would do no better.
     Impossible,
-}
-
-/// The length of the names that our own lookups ask for: one more than a file's name can have.
-pub const OWN_NAME_BYTES: usize = 256;
-
-/// The inode that one of our own lookups asks for.
-pub fn inode_named(name: &[u8]) -> Option<NodeId> {
-    str::from_utf8(name).ok().filter(|name| name.len() == OWN_NAME_BYTES)?.parse().ok().map(NodeId)
 }

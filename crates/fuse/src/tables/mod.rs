@@ -80,6 +80,8 @@ pub enum Field {
     BeatCount,
     /// Set once an overlay has shown itself.
     HasMetOverlay,
+    /// Set if the mount has refused unseen callers and overlays' upper layers from its start.
+    HasAlwaysRefused,
 }
 
 /// The header, which any thread or forked process may use.

@@ -1,7 +1,7 @@
 //! What `/proc` shows of a caller's system call, where its request leaves out something that matters.
 //!
-//! The thread is asleep in that call until we answer. To read which it is takes the right to trace it, which root has,
-//! and an ordinary user may lack even for his own processes. Each of these blocks, as `procfs::state` does.
+//! The thread is asleep in that call until we answer. To read which it is takes the right to trace it.
+//! Each of these blocks, as `procfs::state` does.
 
 use std::collections::HashMap;
 use std::fs::File;

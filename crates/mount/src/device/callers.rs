@@ -16,10 +16,6 @@ use crate::threads::spawn_blocking;
 const LOOK_MAX: std::time::Duration = std::time::Duration::from_secs(2);
 
 impl Callers for Device {
-    fn serves(&self, thread: u32, uid: u32) -> bool {
-        self.procfs.serves(thread, uid)
-    }
-
     fn credentials(&self, thread: u32, uid: u32, gid: u32) -> Option<Credentials> {
         self.procfs.credentials(thread, uid, gid)
     }

@@ -225,8 +225,8 @@ impl Kernel for Device {
         self.own_calls.size_of(inode).boxed_local()
     }
 
-    fn rights_of(&self, inode: NodeId, is_open: bool) -> LocalBoxFuture<'static, Option<Rights>> {
-        self.own_calls.rights_of(inode, is_open).boxed_local()
+    fn rights_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<Rights>> {
+        self.own_calls.rights_of(inode).boxed_local()
     }
 
     fn stat(&self, inode: NodeId) -> LocalBoxFuture<'static, u32> {

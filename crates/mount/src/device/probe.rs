@@ -104,7 +104,7 @@ fn try_habits(root: BorrowedFd<'_>) -> Result<i32, Errno> {
         sizes()?.1 == 2,
         read(&cached)? == *b"c\0",
     ];
-    // A kernel without this habit, or a user without the right, is only slower.
+    // A kernel without this habit is only slower.
     let find = || openat(root, c"kept", OFlags::PATH, Mode::empty());
     let _held = (find()?, find()?);
     if open_handle(&cached, (KEPT, 0)).is_ok() {

@@ -54,7 +54,7 @@ fn walk(mount: &Path, connection: Connection, names: &[Bytes]) -> Option<Walk> {
             openat2(dir, &name[..], how, Mode::empty(), ResolveFlags::NO_SYMLINKS | ResolveFlags::NO_XDEV)
         };
         let next = match enter(&dir) {
-            // Something is mounted there, but not in a copy of the mount. Only root may make one.
+            // Something is mounted there, but not in a copy of the mount.
             Err(Errno::XDEV) => enter(&open_tree(&dir, c"", COPY).ok()?),
             next => next,
         };

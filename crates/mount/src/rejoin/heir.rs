@@ -87,7 +87,12 @@ impl Heir {
         threads::reserve()?;
         // Before it joins: a fork stops every thread, and a member keeps locks for others.
         let terms = options.inherited_terms();
-        threads::spawn_blocking(move || probe(terms)).await??;
+        let probed = threads::spawn_blocking(move || probe(terms)).await?;
+        match crate::expect_privileges() {
+            Ok(()) => _ = probed?,
+            // An earlier release has mounted so. This node may not even be able to mount the probe.
+            Err(lack) => allmend_env::raise_alert(lack.to_string()),
+        }
         let mountpoint = Mountpoint::inherit(&mounted.attachment, options);
         let mut descriptors = link.descriptors.take();
         let file = descriptors.next().ok_or(io::ErrorKind::NotFound)?;

@@ -303,7 +303,7 @@ impl allmend_fuse::Kernel for Machine {
             .boxed_local()
     }
 
-    fn rights_of(&self, inode: NodeId, _: bool) -> LocalBoxFuture<'static, Option<Rights>> {
+    fn rights_of(&self, inode: NodeId) -> LocalBoxFuture<'static, Option<Rights>> {
         self.own_call(async move |own| own.stat_by_handle(inode.0, false).await)
             .map(|(_, attr)| attr.map(|it| Rights { mode: it.mode, uid: it.uid, gid: it.gid }))
             .boxed_local()

@@ -24,8 +24,7 @@ use crate::cache::inodes::Inode;
 use crate::cache::receipts::WAIT_MAX;
 use crate::cache::{Cache, count};
 
-/// How long the way to an inode may be blocked before that counts as out of reach. An ordinary user's way leads through
-/// the lock of the root directory, which the very call that waits for the write-backs may hold.
+/// How long the way to an inode may be blocked before that counts as out of reach.
 const BLOCKED_MAX: Duration = Duration::from_secs(5);
 
 /// How many write-backs have arrived, and how many have been done, of all files together.

@@ -3,17 +3,22 @@
 //! A request names only a user and one group. Further groups and capabilities are looked up when they decide
 //! something, once for each request. They are never remembered, since a thread may change them at any time.
 //!
-//! A thread outside our PID namespace cannot be looked up, so it is served only if it is of the node's own user.
+//! A thread outside our PID namespace cannot be looked up, so it is refused. Its requests name the thread 0, as do those that
+//! the kernel makes for itself, such as write-backs and the transfers of a loop device. Those must pass.
 
 use std::cell::OnceCell;
+use std::sync::Once;
 
 use allmend_fs::{ANY_GROUP, Caller, Capability, FileId};
 use rustix::io::Errno;
 
 use crate::calls::Adapter;
 use crate::kernel::{Credentials, Kernel};
-use crate::protocol::abi::{InHeader, Opcode};
+use crate::protocol::abi::{InHeader, LockIn, Opcode};
 use crate::protocol::request::Request;
+
+const OUTSIDER: &str = "a program calls from outside the node's PID namespace; run it in the node's container, or give \
+                        that container the host's PIDs (--pid host)";
 
 pub struct Sender<'a> {
     kernel: &'a dyn Kernel,
@@ -125,19 +130,34 @@ impl Adapter {
         })
     }
 
-    /// Fails unless the sender could read the disk itself: the administrator, or an ordinary user whose node this is.
-    pub(in crate::calls) fn expect_administrator(&self, request: &Request) -> Result<(), Errno> {
-        let (sender, own) = (self.sender(request), rustix::process::geteuid());
-        let runs_the_node = !own.is_root() && sender.uid() == own.as_raw();
-        if runs_the_node || sender.is_capable(Capability::SysAdmin, 0, 0) { Ok(()) } else { Err(Errno::PERM) }
+    /// Fails unless the sender could read the disk itself.
+    pub fn expect_administrator(&self, request: &Request) -> Result<(), Errno> {
+        if self.sender(request).is_capable(Capability::SysAdmin, 0, 0) { Ok(()) } else { Err(Errno::PERM) }
     }
 
-    /// Whether `request` is refused because the node does not serve its sender. As on a mount without `allow_other`, such
-    /// a caller may still use a descriptor that it was handed. Those requests are also the ones that may name no sender.
-    pub(in crate::calls) fn shuts_out(&self, opcode: Opcode, request: &Request) -> bool {
+    /// Fails if `request` is that of a program outside our PID namespace, unless it only gives something up.
+    pub fn expect_insider(&self, opcode: Opcode, request: &mut Request) -> Result<(), Errno> {
         use Opcode::*;
-        !self.cache.kernel.serves(request.header.thread, request.header.uid)
-            && !matches!(opcode, Read | Write | Copy | Readdir | Lseek | Fallocate | Getlk | Setlk | Setlkw)
-            && !matches!(opcode, Flush | Fsync | Fsyncdir | Syncfs | Release | Releasedir | Statfs)
+        let InHeader { thread, uid, .. } = request.header;
+        let passes = match opcode {
+            _ if thread != 0 => true,
+            Flush | Fsync | Fsyncdir | Syncfs | Release | Releasedir | Statfs => true,
+            Setlk | Setlkw => request.peek::<LockIn>()?.lock.kind == libc::F_UNLCK,
+            Read | Write | Fallocate | Getattr | Getxattr => uid == 0,
+            _ => false,
+        };
+        if passes {
+            return Ok(());
+        }
+        if uid == 0 && self.cache.predates_refusals.get() {
+            allmend_env::raise_alert(OUTSIDER.into());
+            return Ok(());
+        }
+        static SAID: Once = Once::new();
+        SAID.call_once(|| tracing::warn!("refused: {OUTSIDER}"));
+        // After any other error the kernel would take the name from the programs that are using it (`fuse_dentry_revalidate`).
+        let has_dentry = opcode == Lookup
+            && self.cache.inodes.borrow().called(&(request.inode(), request.take_name()?)).is_some();
+        Err(if has_dentry { Errno::NOMEM } else { Errno::ACCESS })
     }
 }

@@ -199,10 +199,6 @@ impl Adapter {
             Opcode::Setlkw | Opcode::Release | Opcode::Releasedir => pending().await,
             _ => waiting.signalled.notified().await,
         }
-        // Of a sender in another PID namespace we know only that it has had some signal.
-        if thread == 0 && waiting.opcode == Opcode::Fallocate {
-            waiting.interrupt.raise();
-        }
         if now() >= self.interrupts.hurried_until.get() {
             sleep(self.cache.kernel.grace()).await;
         }

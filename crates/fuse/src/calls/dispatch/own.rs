@@ -14,7 +14,6 @@ use rustix::io::Errno;
 use crate::cache::inodes::Inode;
 use crate::calls::xattrs::{last_acl, sized};
 use crate::calls::{Adapter, Answer, errno};
-use crate::kernel::inode_named;
 use crate::protocol::abi::{Attr, Opcode, OpenOut, XattrIn, opened};
 use crate::protocol::reply::{Reply, Timeout};
 use crate::protocol::request::Request;
@@ -49,14 +48,6 @@ impl Adapter {
         }
         let (thread, inode) = (request.header.thread, &self.inode(request.inode())?);
         match opcode {
-            Opcode::Lookup => {
-                let named = inode_named(&request.take_name()?).and_then(|id| self.inode(id).ok());
-                let inode = named
-                    .filter(|inode| self.cache.is_in_use(inode) && !inode.file.id.is_directory())
-                    .ok_or(Errno::NOENT)?;
-                self.cache.inodes.borrow().repeat(&inode);
-                Ok(Reply::Entry(inode.entry(self.cache.tell_nothing(&inode, thread))))
-            }
             Opcode::Getattr => {
                 let is_stat = self.cache.kernel.is_own_stat(thread);
                 if is_stat {

@@ -53,6 +53,10 @@ impl Adapter {
     /// Reads what the kernel has, so that requests can find it.
     pub(super) async fn restore_tables(&self, succession: &Succession) {
         let tables = &succession.tables;
+        if tables.header.get(Field::Server) == 0 {
+            tables.header.set(Field::HasAlwaysRefused, 1);
+        }
+        self.cache.predates_refusals.set(tables.header.get(Field::HasAlwaysRefused) == 0);
         self.cache.restore(tables).await;
         if tables.header.get(Field::HasMetOverlay) != 0 {
             self.overlays.note_met();

@@ -98,10 +98,6 @@ impl Callers for Machine {
 
     // The model leaves out the rest.
 
-    fn serves(&self, _thread: u32, _uid: u32) -> bool {
-        true
-    }
-
     fn program_of(&self, _thread: u32) -> Option<Program> {
         None
     }

@@ -18,7 +18,7 @@ impl Kernel for Slow {
         Box::pin(pending())
     }
 
-    fn rights_of(&self, _: NodeId, _: bool) -> LocalBoxFuture<'static, Option<Rights>> {
+    fn rights_of(&self, _: NodeId) -> LocalBoxFuture<'static, Option<Rights>> {
         unreachable!()
     }
 
@@ -189,10 +189,6 @@ impl Callers for Slow {
             () if self.is_starved.get() => Sight::Running { user_ticks: 0 },
             () => Sight::Blocked,
         }))
-    }
-
-    fn serves(&self, _thread: u32, _uid: u32) -> bool {
-        true
     }
 
     fn program_of(&self, _thread: u32) -> Option<Program> {

@@ -24,8 +24,6 @@ pub struct Run {
     end: Cell<u64>,
     /// Whether a ring has transferred them at the position.
     is_by_position: Cell<bool>,
-    /// Whether the descriptor has ever written where no append would have gone.
-    has_sought: Cell<bool>,
 }
 
 impl Run {
@@ -35,14 +33,6 @@ impl Run {
             self.start.set(offset);
         }
         self.is_by_position.update(|was| by == By::Position || was && !is_new && by == By::Ring);
-    }
-
-    /// Notes a write, which `may_append` if the kernel has had its `offset` as a size. Says whether the descriptor is saving
-    /// the file: it writes on from the start, or has sought.
-    pub fn is_saving(&self, offset: u64, may_append: bool) -> bool {
-        let is_from_start = self.start.get() == 0;
-        self.has_sought.update(|has| has || !may_append || is_from_start && offset < self.end.get());
-        self.has_sought.get() || offset == 0 || is_from_start && offset == self.end.get()
     }
 
     fn has_left_position_at(&self, offset: u64) -> bool {
