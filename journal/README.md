@@ -80,6 +80,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [quotas](decisions/quotas.md): a label in each inode, counters for each slot, and allowances.
 - [trash](decisions/trash.md): removed files stay where they are, and records keep them as names do.
 - [trash-clocks](decisions/trash-clocks.md): the trash compares no two clocks before it deletes.
+- [no-upper-layers](decisions/no-upper-layers.md): an overlay's upper layer is refused, as on NFS.
 - [flags-and-overlays](decisions/flags-and-overlays.md): flags as part of the permissions, and two causes of `ESTALE` in an overlay.
 - [busiest-jobs](decisions/busiest-jobs.md): counting by process, only while somebody watches.
 - [salvage](decisions/salvage.md): what is kept of a journal that has lost a commit, and why the volume is walked first.

@@ -35,9 +35,9 @@ shows that only a change to Linux, Ganesha or Samba, or a power switch, can help
 
 | Line | Bug | End | How, and the test |
 |--:|---|---|---|
-| 107 | [an-overlay-went-by-old-attributes](../bugs/an-overlay-went-by-old-attributes.md) | open | |
-| 140 | [an-overlays-worker-was-not-barred](../bugs/an-overlays-worker-was-not-barred.md) | open | |
-| 160 | [a-rootless-containers-user-was-refused](../bugs/a-rootless-containers-user-was-refused.md) | open | |
+| 107 | [an-overlay-went-by-old-attributes](../bugs/an-overlay-went-by-old-attributes.md) | refused | The kernel [mounts no upper layer](../decisions/no-upper-layers.md) on the volume. `an_upper_layer_on_the_volume_is_refused_with_advice` |
+| 140 | [an-overlays-worker-was-not-barred](../bugs/an-overlays-worker-was-not-barred.md) | refused | The kernel [mounts no upper layer](../decisions/no-upper-layers.md) on the volume. `an_upper_layer_on_the_volume_is_refused_with_advice` |
+| 160 | [a-rootless-containers-user-was-refused](../bugs/a-rootless-containers-user-was-refused.md) | refused | The kernel [mounts no upper layer](../decisions/no-upper-layers.md) on the volume. `an_upper_layer_on_the_volume_is_refused_with_advice` |
 
 ## The kernel answers while its node is away
 

@@ -19,6 +19,8 @@ FUSE does not ask before `mmap`, so a store to a protected file is refused when 
 
 ## Overlays
 
+This was [undone later](no-upper-layers.md).
+
 An upper layer with `d_revalidate` must have `RENAME_WHITEOUT`. That is one more inode in the rename's transaction. No owner is asked for it: the directories are fetched, since one node uses an upper layer.
 My first version forgot to take the new inode's lock by birth, and its own node then read the block from the disk, where it was not yet. The test caught that.
 

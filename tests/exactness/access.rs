@@ -214,12 +214,12 @@ pub fn call_as_user(what: &str, top: &Path) -> Result<()> {
     Caller { user: USER, groups: &[], capabilities: CapabilitySet::empty() }.make(*call, top)
 }
 
-/// An overlay differs from a plain file system, so the model is an overlay too. Half the trees start in the lower layer.
+/// An overlay differs from a plain file system, so the model is an overlay too.
 #[test]
 fn an_overlay_on_the_volume_allows_and_refuses_what_a_local_one_would() {
     let farm = crate::common::Farm::new(1);
     farm.shell(
-        "mkdir ../local; mount -t tmpfs none ../local; mkdir {0,../local}/{lower,upper,work} ../{real,model}",
+        "mkdir ../local; mount -t tmpfs none ../local; mkdir -p {0,../local}/lower ../local/{real,model}/{upper,work} ../{real,model}",
     );
     let [volume, local, real, model] = ["mnt/0", "local", "real", "model"].map(|it| farm.dir().join(it));
     if set(&local, "user.old", b"1").and(set(&local, ACCESS_ACL, &acl([7; 6]))).is_err() {
@@ -228,13 +228,13 @@ fn an_overlay_on_the_volume_allows_and_refuses_what_a_local_one_would() {
     }
     let cases = 0..tries(400, 20_000);
     for (case, base) in cases.clone().flat_map(|case| [(case, &volume), (case, &local)]) {
-        let top = base.join(format!("{}/{case}", ["lower", "upper"][case / CALLS.len() % 2]));
+        let top = base.join(format!("lower/{case}"));
         plant(&top, case as u64, || {});
         // The kernel learns the mode that an ACL has brought only when it is asked, and an overlay does not ask.
         describe(&top);
     }
     farm.shell(
-        "lay() { mount -t overlay none ../$2 -o lowerdir=$1/lower,upperdir=$1/upper,workdir=$1/work,index=off,metacopy=off; }
+        "lay() { mount -t overlay none ../$2 -o lowerdir=$1/lower,upperdir=../local/$2/upper,workdir=../local/$2/work,index=off,metacopy=off; }
         lay 0 real; lay ../local model",
     );
     let differences = Vec::from_iter(cases.filter_map(|case| {

@@ -11,21 +11,18 @@ use allmend_format::{FileId, NodeId};
 use allmend_locks::Mode;
 use futures::future::try_join_all;
 
-use super::entries::{Target, check_name};
-use super::owner::{Asker, Call, CallId, Description, NewName, Order, TRIES_MAX};
+use super::entries::check_name;
+use super::owner::{Asker, Call, CallId, NewName, Order, TRIES_MAX};
 use super::remove::Keeping;
 use super::remove::expect_removable;
 use super::scope::{Origin, Scope};
 use crate::inode::txn::Edit;
-use crate::inode::{Provisional, Shared, now};
+use crate::inode::{Provisional, now};
 use crate::space::Reservation;
-use crate::{Caller, Error, Fs, Lock, NewFile, Rename, Renamed, Result, Root, WRITE, deed};
+use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, Root, WRITE, deed};
 
 /// The old name and the new, each as directory and name.
 type Names<'a> = [(FileId, &'a [u8]); 2];
-
-/// How to rename, and the whiteout that is to take the old name.
-type Leaving = (Rename, Option<NewFile<'static>>);
 
 impl Fs {
     /// Renames `from` in `from_dir` to `to` in `to_dir`.
@@ -44,17 +41,6 @@ impl Fs {
     /// [`Fs::rename`], for `caller`.
     #[allmend_env::boxed]
     pub async fn rename_for(&self, names: Names<'_>, rule: Rename, caller: &dyn Caller) -> Result<Renamed> {
-        self.rename_leaving(names, (rule, None), caller).await
-    }
-
-    /// [`Fs::rename_for`], which may leave a new file under the old name in the same transaction, as overlayfs does.
-    #[allmend_env::boxed]
-    pub async fn rename_leaving(
-        &self,
-        names: Names<'_>,
-        rule: Leaving,
-        caller: &dyn Caller,
-    ) -> Result<Renamed> {
         names.iter().try_for_each(|(_, name)| check_name(name))?;
         if let Some(renamed) = deed::landed() {
             return Ok(renamed);
@@ -75,13 +61,12 @@ impl Fs {
     async fn rename_within_quota(
         &self,
         names: Names<'_>,
-        (rule, whiteout): Leaving,
+        rule: Rename,
         caller: &dyn Caller,
     ) -> Result<Renamed> {
         let began = env::now();
         self.with_space(async |space| {
-            // No owner can be asked for a whiteout, so the directories are fetched.
-            let mut tries = if whiteout.is_some() { TRIES_MAX } else { 0 };
+            let mut tries = 0;
             loop {
                 let renamed = match self.owners_of(names, tries).await? {
                     [None, None] => {
@@ -92,14 +77,13 @@ impl Fs {
                         let origin =
                             Origin { forwarded: None, began, insists: tries >= TRIES_MAX, borrows: false };
                         let here = async |it: &Provisional<'_>| {
-                            self.rename_here(it, names, (rule, whiteout), caller, space, origin).await
+                            self.rename_here(it, names, rule, caller, space, origin).await
                         };
                         match self.provisionally(here).await {
                             Err(Error::Contended) => None,
                             renamed => Some(renamed?),
                         }
                     }
-                    _ if whiteout.is_some() => None,
                     owners => {
                         Box::pin(self.rename_through(owners, names, rule, caller, space, &mut tries)).await?
                     }
@@ -214,29 +198,18 @@ impl Fs {
         self.forward((dir, owner), &call, caller, tries).await
     }
 
-    async fn new_whiteout<'a>(
-        &'a self,
-        dir: &Shared,
-        new: NewFile<'_>,
-        caller: &dyn Caller,
-        space: &'a Reservation,
-    ) -> Result<(Target, Box<Edit<'a>>)> {
-        let edit = self.new_inode(dir.id, &Description::of(self, dir).await?, new, caller, space).await?;
-        Ok((Target { file: edit.file(), kind: new.kind }, Box::new(edit)))
-    }
-
     /// Renames in one transaction here, for this node or another.
     pub(super) async fn rename_here(
         &self,
         provisional: &Provisional<'_>,
         names: Names<'_>,
-        (rule, whiteout): Leaving,
+        rule: Rename,
         caller: &dyn Caller,
         space: &Reservation,
         origin: Origin,
     ) -> Result<Renamed> {
         let scope = self.lock_names(provisional, names, origin).await?;
-        self.rename_locked(&scope, names, (rule, whiteout), caller, space, origin.forwarded).await
+        self.rename_locked(&scope, names, rule, caller, space, origin.forwarded).await
     }
 
     /// The same under a `scope` of those names.
@@ -245,7 +218,7 @@ impl Fs {
         &self,
         scope: &Scope<2>,
         names: Names<'_>,
-        (rule, whiteout): Leaving,
+        rule: Rename,
         caller: &dyn Caller,
         space: &Reservation,
         forwarded: Option<(CallId, Order)>,
@@ -302,16 +275,10 @@ impl Fs {
             self.write_back(scope.inode(target.file)).await?;
         }
 
-        let whiteout = match whiteout {
-            Some(new) => Some(Box::pin(self.new_whiteout(scope.inode(from_dir), new, caller, space)).await?),
-            None => None,
-        };
-        let born = whiteout.as_ref().map(|(target, _)| *target);
-        let left = born.or(swapped);
         let time = now();
         let edit = |file| Edit::new(self, scope.inode(file), space);
         let mut edits = vec![edit(from_dir)];
-        edits[0].set_entry(from, left, time).await?;
+        edits[0].set_entry(from, swapped, time).await?;
         edits.extend((to_dir != from_dir).then(|| edit(to_dir)));
         edits.last_mut().expect("there is one").set_entry(to, Some(moved), time).await?;
         for (target, parent) in [(Some(moved), to_dir), (swapped, from_dir)] {
@@ -336,11 +303,9 @@ impl Fs {
             edits[usize::from(to_dir != from_dir)].keep_for_paths(tree);
             edits.push(edit);
         }
-        edits.extend(whiteout.map(|(_, edit)| *edit));
         failpoint("fs.rename.before_commit").await;
         self.commit_call(forwarded, &scope.inodes, edits, renamed).await?;
-        drop(born.map(|whiteout| self.newborn(whiteout.file)));
-        self.directories.hints.note(from_dir, from, left);
+        self.directories.hints.note(from_dir, from, swapped);
         self.directories.hints.note(to_dir, to, Some(moved));
         failpoint("fs.rename.after_commit").await;
         Ok(renamed)

@@ -61,7 +61,6 @@ pub struct Inode {
     pub(super) last_parent: Cell<NodeId>,
     /// Whether the kernel may take it for dead: it was made for one call alone, or this kernel has removed the directory.
     pub is_private: Cell<bool>,
-    pub overlays_copy: Cell<OverlaysCopy>,
     /// Whether it was made for a file handle, and has yet to get a name.
     pub is_anonymous: Cell<bool>,
     /// Its file, if the kernel has gone on using it after removing its name.
@@ -107,21 +106,7 @@ pub struct File {
     pub presence: OnceCell<Option<Rc<Presence>>>,
 }
 
-/// The copy that an overlay may have of an inode's attributes.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum OverlaysCopy {
-    /// The file has since been changed through another inode. The copy has at least this size.
-    Old(u64),
-    Taken,
-    Untaken,
-}
-
 impl Inode {
-    /// Keeps the worst that is known, since an overlay need not copy again when it finds a name again.
-    pub fn note_overlays_copy(&self, copy: OverlaysCopy) {
-        self.overlays_copy.update(|known| known.min(copy));
-    }
-
     /// A reply that names it. The dentry gets no timeout.
     pub fn entry(&self, attributes: (Attr, Timeout)) -> Entry {
         Entry::new(self.id, self.generation, attributes)
@@ -402,7 +387,6 @@ impl Inodes {
             generation: self.ids.generation(node, id),
             rank: self.last_id,
             is_anonymous: Cell::default(),
-            overlays_copy: Cell::new(OverlaysCopy::Untaken),
             file: self.files.entry(id).or_insert_with(new_file).clone(),
             size: Size::new(attributes.told().size),
             attributes,

@@ -37,7 +37,6 @@ impl Cache {
             pace.step().await;
             let record = inode.record.expect("it was made from one");
             inode.attributes.rights.are_behind.set(true);
-            inode.note_overlays_copy(super::inodes::OverlaysCopy::Taken);
             if record.told().mode & libc::S_IFMT == libc::S_IFREG {
                 for size in [0, LAST_SIZE] {
                     inode.size.may_become(size);

@@ -14,7 +14,7 @@ use rustix::io::Errno;
 
 use super::handles::OpenFile;
 use super::{Adapter, Answer, errno};
-use crate::cache::inodes::{Inode, OverlaysCopy};
+use crate::cache::inodes::Inode;
 use crate::kernel::Write;
 use crate::protocol::abi::{CopyIn, SizeOut, TRANSFER_BYTES_MAX};
 use crate::protocol::reply::Reply;
@@ -35,10 +35,6 @@ impl Adapter {
         let copy: CopyIn = request.take()?;
         let (source, target) = (self.handle(copy.from_handle)?, self.handle(copy.to_handle)?);
         let (file, thread) = (&inode.file, request.header.thread);
-        let end = copy.from_offset.saturating_add(copy.length);
-        if source.inode().overlays_copy.get() <= OverlaysCopy::Old(end) {
-            Box::pin(self.guard_overlays_copying(source.file(), end, thread)).await?;
-        }
         let may_have_stores = source.file().is_mapped() && source.file().has_pages();
         let is_synchronous =
             target.flags as libc::c_int & libc::O_DSYNC != 0 || self.is_redirected(&target, thread);

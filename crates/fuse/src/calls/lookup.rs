@@ -16,7 +16,6 @@ use allmend_format::inode::FileKind;
 use allmend_fs::{Attr, Error, Handle, Place};
 use rustix::io::Errno;
 
-use super::compat::overlayfs::overlays::InHand;
 use super::dentries::sightings::Sighting;
 use super::dentries::vacancies::Outcome;
 use super::dispatch::caller::Sender;
@@ -62,14 +61,6 @@ struct Choice {
     missed: Vec<Place>,
     /// Whether it has left this name already, for a place that is not known.
     has_left: bool,
-}
-
-/// What a lookup is to answer with.
-#[allow(clippy::large_enum_variant, reason = "nearly all are large, and none is stored")]
-enum Finding {
-    Present(Found, Choice),
-    /// See [`super::compat::overlayfs::overlays`].
-    Former(Rc<Inode>),
 }
 
 /// Where the inode in a reply comes from.
@@ -142,19 +133,7 @@ impl Adapter {
         request: &Request,
     ) -> Result<(Entry, Sighting, FileKind), Errno> {
         let thread = request.header.thread;
-        let (Found { mut entry, handle, doubts }, choice) =
-            match self.find_for_good(parent, name, request).await? {
-                Finding::Present(found, choice) => (found, choice),
-                Finding::Former(inode) => {
-                    let kind = FileKind::from_mode(inode.attributes.told().mode).ok_or(Errno::IO)?;
-                    self.cache.inodes.borrow().repeat(&inode);
-                    return Ok((
-                        inode.entry(self.cache.tell_nothing(&inode, thread)),
-                        Sighting::Shared(inode.id),
-                        kind,
-                    ));
-                }
-            };
+        let (Found { mut entry, handle, doubts }, choice) = self.find_for_good(parent, name, request).await?;
         let (inode, origin) = self.choose_inode(name, &entry, choice, request);
         let has_moved = matches!(origin, Origin::Offered | Origin::Fetched);
         // While the kernel trusts a directory's attributes it walks `..` unasked.
@@ -186,12 +165,16 @@ impl Adapter {
     }
 
     /// Finds `name` again and again, until nothing that the answer needs has had to be waited for since.
-    async fn find_for_good(&self, parent: &Inode, name: &Name, request: &Request) -> Result<Finding, Errno> {
+    async fn find_for_good(
+        &self,
+        parent: &Inode,
+        name: &Name,
+        request: &Request,
+    ) -> Result<(Found, Choice), Errno> {
         let (sender, obstacle) = (self.sender(request), self.retries.obstacle(request, name));
         let mut need = if self.retries.is_retrying(request) { Need::Handle } else { Need::Name };
         let (mut sources, mut compared) = (self.sources_before(name, request), Vec::new());
         let (mut choice, mut finds, mut has_met_guess) = (Choice::default(), 0, false);
-        let (mut is_overlays, mut outwaited) = (None, None);
         loop {
             let heard = self.moves.heard();
             let mut found = self.find(parent, name, &sender, need, obstacle).await;
@@ -200,20 +183,6 @@ impl Adapter {
                 if let Some(entry) = Box::pin(self.link_in_hand(sender.thread(), name, present)).await {
                     found = Ok(Found { entry, handle: None, doubts: None });
                 }
-            }
-            match (self.in_overlays_hand(name), is_overlays) {
-                (None, _) | (_, Some(false)) => {}
-                (Some(_), None) => {
-                    is_overlays = Some(self.cache.kernel.is_revalidating_overlay(sender.thread()).await);
-                    continue;
-                }
-                (Some(InHand::Unknown(receipt)), _)
-                    if outwaited.as_ref().is_some_and(|it| Rc::ptr_eq(it, &receipt)) => {}
-                (Some(InHand::Unknown(receipt)), _) => {
-                    Box::pin(self.outwait_renamer(outwaited.insert(receipt))).await;
-                    continue;
-                }
-                (Some(InHand::Former(inode)), _) => return Ok(Finding::Former(inode)),
             }
             let found = match found {
                 Err(Errno::IO) => Box::pin(self.find_damaged(parent, name, &sender)).await?,
@@ -250,7 +219,7 @@ impl Adapter {
                 continue;
             }
             if found.entry.kind != FileKind::Directory {
-                return Ok(Finding::Present(found, Choice::default()));
+                return Ok((found, Choice::default()));
             }
             if Box::pin(self.choose_for_directory(&mut choice, (parent, name), file, request)).await {
                 continue;
@@ -258,7 +227,7 @@ impl Adapter {
             finds += 1;
             match self.moves.since(heard, file) {
                 Some(missed) if missed.is_empty() || finds >= FINDS_MAX => {
-                    return Ok(Finding::Present(found, Choice { missed, ..choice }));
+                    return Ok((found, Choice { missed, ..choice }));
                 }
                 _ => reached("a directory was moved while it was being looked up"),
             }

@@ -23,12 +23,6 @@ pub trait Callers {
     /// The process to which `thread` belongs, unless that has gone or is hidden. The look waits for nothing.
     fn program_of(&self, thread: u32) -> Option<Program>;
 
-    /// The user and the group of `thread` itself, whatever it has been lent.
-    fn own_ids(&self, thread: u32) -> Option<(u32, u32)>;
-
-    /// Whether `thread` itself has `CAP_FSETID` or is in `group`, whatever it has been lent.
-    fn keeps_set_id(&self, thread: u32, group: Option<u32>) -> bool;
-
     /// Whether `thread` has a descriptor of the file numbered `ino`, and none of another that has had the same path.
     fn holds_without_namesake(&self, thread: u32, ino: u64) -> LocalBoxFuture<'static, bool>;
 
@@ -122,9 +116,6 @@ pub trait Callers {
 
     /// Whether `thread` is looking up the last name of a [`Check::OfCreate`]. That request must not have had its reply.
     fn is_about_to_create(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
-
-    /// Whether the lookup that `thread` waits for only checks a dentry that an overlay keeps.
-    fn is_revalidating_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
 
     /// Where `thread`, which is waiting to read `bytes` of the file with the number `ino`, will get them. Only if it
     /// `may_repeat` can the answer be [`Buffer::Repeatable`].

@@ -63,9 +63,6 @@ pub trait Kernel: Callers + Watchdog {
     /// Whether the connection has been ended under a mount that may live on, as by `umount -f`. Notifications do nothing then.
     fn is_cut_off(&self) -> bool;
 
-    /// Says that the node's own `thread` has asked the file numbered `ino` for [`PROBE_ATTRIBUTE`](crate::PROBE_ATTRIBUTE).
-    fn note_probe(&self, thread: u32, ino: u64);
-
     /// Whether the machine ends a connection that leaves a request unanswered for too long.
     fn times_requests_out(&self) -> bool;
 

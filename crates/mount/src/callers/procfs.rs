@@ -91,20 +91,6 @@ fn parse_status(status: &[u8], uid: u32, gid: u32) -> Option<Credentials> {
     Some(Credentials { groups: numbers(status, "Groups:")?, capabilities, mapped_ids: None })
 }
 
-/// The user and the group by which a thread's calls on files are checked.
-pub fn ids_in(status: &[u8]) -> Option<(u32, u32)> {
-    Some((*numbers(status, "Uid:")?.last()?, *numbers(status, "Gid:")?.last()?))
-}
-
-/// See [`Callers::keeps_set_id`](allmend_fuse::Callers::keeps_set_id).
-pub fn keeps_set_id(thread: u32, group: Option<u32>) -> Option<bool> {
-    let status = read(thread, "status")?;
-    let (uid, gid) = ids_in(&status)?;
-    let own = parse_status(&status, uid, gid)?;
-    let is_capable = own.capabilities & rustix::thread::CapabilitySet::FSETID.bits() != 0;
-    Some(is_capable || group.is_some_and(|group| group == gid || own.groups.contains(&group)))
-}
-
 /// The ids outside that a `uid_map` or a `gid_map` covers.
 fn parse_map(map: &[u8]) -> Vec<Range<u64>> {
     let range = |line: &str| {

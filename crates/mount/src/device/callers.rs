@@ -165,14 +165,6 @@ impl Callers for Device {
         }
     }
 
-    fn own_ids(&self, thread: u32) -> Option<(u32, u32)> {
-        procfs::ids_in(&procfs::read(thread, "status")?)
-    }
-
-    fn keeps_set_id(&self, thread: u32, group: Option<u32>) -> bool {
-        procfs::keeps_set_id(thread, group) == Some(true)
-    }
-
     fn may_hold_former(&self, thread: u32, name: Vec<u8>) -> LocalBoxFuture<'static, bool> {
         spawn_blocking(move || syscall::may_hold_former(thread, &name))
             .map(|it| it.unwrap_or(true))
@@ -193,12 +185,6 @@ impl Callers for Device {
         spawn_blocking(move || checks::is_within(thread, start)).map(Result::unwrap_or_default).boxed_local()
     }
 
-    fn is_revalidating_overlay(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || checks::is_revalidating_overlay(thread))
-            .map(Result::unwrap_or_default)
-            .boxed_local()
-    }
-
     fn buffer_of(
         &self,
         thread: u32,
@@ -207,10 +193,7 @@ impl Callers for Device {
         may_repeat: bool,
     ) -> LocalBoxFuture<'static, Buffer> {
         let connection = self.connection;
-        let file_below = self.own_calls.prober();
-        let look = spawn_blocking(move || {
-            syscall::buffer_of(thread, connection, ino, bytes, may_repeat, file_below)
-        });
+        let look = spawn_blocking(move || syscall::buffer_of(thread, connection, ino, bytes, may_repeat));
         look.map(|buffer| buffer.unwrap_or(Buffer::MappedSomewhere)).boxed_local()
     }
 

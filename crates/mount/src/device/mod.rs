@@ -209,10 +209,6 @@ impl Kernel for Device {
         _ = self.own_calls.generations.set(of);
     }
 
-    fn note_probe(&self, thread: u32, ino: u64) {
-        self.own_calls.note_probe(thread, ino);
-    }
-
     fn times_requests_out(&self) -> bool {
         crate::request_timeout_setting().is_some()
     }

@@ -41,9 +41,6 @@ const READ_BYTES_MAX: usize = 1 << 30;
 
 const CALLERS_MAX: usize = 8;
 
-/// An overlay may lie on a file system that does not answer.
-const PROBE_MAX: std::time::Duration = std::time::Duration::from_secs(20);
-
 /// A node id and its generation.
 type FileHandle = (NodeId, u32);
 
@@ -67,8 +64,6 @@ struct State {
     threads: HashSet<u32>,
     /// Those of them that are in a `statx` that must send a request.
     stats: HashSet<u32>,
-    /// The file that each one's probe has come to.
-    probed: HashMap<u32, u64>,
     /// The last callers that have had to wait for a size, latest first.
     callers: VecDeque<u32>,
     /// The inodes that calls under way have reached. Another lookup would make the kernel discard the reply to those.
@@ -103,30 +98,6 @@ impl OwnCalls {
         callers.retain(|caller| *caller != thread);
         callers.push_front(thread);
         callers.truncate(CALLERS_MAX);
-    }
-
-    /// See [`Kernel::note_probe`](allmend_fuse::Kernel::note_probe).
-    pub fn note_probe(&self, thread: u32, ino: u64) {
-        self.shared.state().probed.insert(thread, ino);
-    }
-
-    /// A blocking way to find the number of our file that lies below an overlay's. Nothing in `/proc` shows that.
-    pub fn prober(&self) -> impl Fn(&str) -> Option<u64> + Send + use<> {
-        let shared = self.shared.clone();
-        move |path| {
-            let file = rustix::fs::open(path, OFlags::PATH | OFlags::CLOEXEC, Mode::empty()).ok()?;
-            let (shared, (done, found)) = (shared.clone(), std::sync::mpsc::channel());
-            let probe = move || {
-                let (thread, _) = shared.call_apart(&file, |file| {
-                    let path = format!("/proc/self/fd/{}", file.as_raw_fd());
-                    rustix::fs::getxattr(path, allmend_fuse::PROBE_ATTRIBUTE, &mut [0u8; 0]).ok().map(drop)
-                });
-                drop(file);
-                done.send(shared.state().probed.remove(&thread))
-            };
-            std::thread::Builder::new().spawn(probe).ok()?;
-            found.recv_timeout(PROBE_MAX).ok()?
-        }
     }
 
     /// Starts a `statx` that sends no request. The result is the size, unless it has failed.

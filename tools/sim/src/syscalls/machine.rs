@@ -371,8 +371,6 @@ impl allmend_fuse::Kernel for Machine {
         false
     }
 
-    fn note_probe(&self, _thread: u32, _ino: u64) {}
-
     fn times_requests_out(&self) -> bool {
         false
     }

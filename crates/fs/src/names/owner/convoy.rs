@@ -152,7 +152,7 @@ impl Fs {
             let (order, caller) = (order.map(|order| (member.id, order)), &member.caller);
             let call = async {
                 if let Some((_, rule)) = new {
-                    return self.rename_locked(&scope, names, (*rule, None), caller, &space, order).await;
+                    return self.rename_locked(&scope, names, *rule, caller, &space, order).await;
                 }
                 let moved = self.remove_locked(&scope, names[0], false, caller, &space, order).await?;
                 Ok(Renamed { moved, other: None })

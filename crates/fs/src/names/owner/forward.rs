@@ -249,7 +249,7 @@ impl Fs {
                 }
                 Call::Rename { names, rule, .. } => {
                     let names = names.each_ref().map(|(dir, name)| (*dir, &**name));
-                    self.rename_here(provisional, names, (*rule, None), caller, space, origin).await
+                    self.rename_here(provisional, names, *rule, caller, space, origin).await
                 }
             };
             provisional.rest_on(self.journal.last());

@@ -120,16 +120,6 @@ impl Adapter {
         }
     }
 
-    /// The thread that has sent `request`, with nothing of what an overlay has lent it.
-    pub(in crate::calls) fn sender_itself(&self, request: &Request) -> Option<Sender<'_>> {
-        let (uid, gid) = self.cache.kernel.own_ids(request.header.thread)?;
-        Some(Sender {
-            header: InHeader { uid, gid, ..request.header },
-            has_loan: false,
-            ..self.sender(request)
-        })
-    }
-
     /// Fails unless the sender could read the disk itself.
     pub fn expect_administrator(&self, request: &Request) -> Result<(), Errno> {
         if self.sender(request).is_capable(Capability::SysAdmin, 0, 0) { Ok(()) } else { Err(Errno::PERM) }

@@ -72,10 +72,6 @@ impl Adapter {
             }
             Opcode::Getxattr => {
                 let XattrIn { size, .. } = request.take()?;
-                if request.take_name()? == crate::PROBE_ATTRIBUTE {
-                    self.cache.kernel.note_probe(thread, inode.file.id.block().0);
-                    return Err(Errno::NODATA);
-                }
                 self.cache.keep_no_acl(inode);
                 sized(last_acl(inode)?.into(), size)
             }

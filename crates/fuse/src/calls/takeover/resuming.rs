@@ -58,9 +58,7 @@ impl Adapter {
         }
         self.cache.predates_refusals.set(tables.header.get(Field::HasAlwaysRefused) == 0);
         self.cache.restore(tables).await;
-        if tables.header.get(Field::HasMetOverlay) != 0 {
-            self.overlays.note_met();
-        }
+        self.inherit_overlays(tables).await;
         self.handles.go_on_after(tables.header.get(Field::LastHandle));
         let descriptors = tables.handles.records().map(Descriptor).map(|it| (it.handle(), it));
         succession.descriptors.replace(descriptors.collect());

@@ -102,14 +102,6 @@ impl Callers for Machine {
         None
     }
 
-    fn own_ids(&self, _thread: u32) -> Option<(u32, u32)> {
-        None
-    }
-
-    fn keeps_set_id(&self, _thread: u32, _group: Option<u32>) -> bool {
-        false
-    }
-
     fn holds_without_namesake(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
@@ -203,10 +195,6 @@ impl Callers for Machine {
 
     fn open_flags(&self, _thread: u32) -> LocalBoxFuture<'static, Option<libc::c_int>> {
         Box::pin(async { None })
-    }
-
-    fn is_revalidating_overlay(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
     }
 
     fn buffer_of(

@@ -103,8 +103,6 @@ impl Kernel for Slow {
         false
     }
 
-    fn note_probe(&self, _thread: u32, _ino: u64) {}
-
     fn times_requests_out(&self) -> bool {
         false
     }
@@ -193,14 +191,6 @@ impl Callers for Slow {
 
     fn program_of(&self, _thread: u32) -> Option<Program> {
         None
-    }
-
-    fn own_ids(&self, _thread: u32) -> Option<(u32, u32)> {
-        None
-    }
-
-    fn keeps_set_id(&self, _thread: u32, _group: Option<u32>) -> bool {
-        false
     }
 
     fn holds_without_namesake(&self, _thread: u32, _ino: u64) -> LocalBoxFuture<'static, bool> {
@@ -305,10 +295,6 @@ impl Callers for Slow {
     }
 
     fn is_about_to_create(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn is_revalidating_overlay(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
 
