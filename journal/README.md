@@ -93,6 +93,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [what-fuse-forces-on-bytes](decisions/what-fuse-forces-on-bytes.md): the same for bytes, sizes and waits, with three proofs that failed.
 - [no-page-cache-for-reads](decisions/no-page-cache-for-reads.md): two attempts at shared mappings on RHEL 9, and why no choice of files is exact.
 - [where-the-kernel-does-not-ask](decisions/where-the-kernel-does-not-ask.md): each such case, and what the node does about it.
+- [no-zero-range](decisions/no-zero-range.md): `FALLOC_FL_ZERO_RANGE` is refused, since either it or a read had to fail.
 - [single-user-mounts](decisions/single-user-mounts.md): a node that cannot see every caller first served only its own user, and is now refused. The alert for mounts that are running.
 - [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
 - [witnesses-of-dropped-pages](decisions/witnesses-of-dropped-pages.md): a copy into a dropped page fails the next confirmation.

@@ -8,7 +8,6 @@ use std::time::{Duration, Instant};
 
 use allmend_torture::calls::{Way, has_io_uring};
 use rustix::fs::{FallocateFlags, fallocate};
-use rustix::io::Errno;
 
 use super::rig::{Kind, PAGE, Rig, beside, judge, judge_mapped, judge_on, judge_users, read_write, tries};
 use crate::common::{Farm, Mapping, contents, in_parallel, wait_until};
@@ -314,125 +313,6 @@ fn a_stat_beside_an_extending_truncate_shows_the_size_that_the_node_has_answered
     });
     assert_eq!(seen, 9000);
     drop((file, other));
-    farm.finish();
-}
-
-/// The kernel takes no smaller size until `FALLOC_FL_ZERO_RANGE` has returned, which first waits for the pages in its range.
-/// So the file is cut to `size` once that call has begun, and is read when it has come to `failpoint`.
-fn zero_beside_a_sendfile(size: usize, failpoint: &str) -> Result<(), Errno> {
-    let farm = Farm::new(1);
-    let node = farm.node(0);
-    fs::write(node.path("file"), [1; 16 * PAGE]).unwrap();
-    fs::hard_link(node.path("file"), node.path("link")).unwrap();
-    let (file, (_outlet, inlet)) = (read_write(&node.path("file")), std::io::pipe().unwrap());
-    node.set_failpoints("fuse.allocate.begin hold");
-    let zeroed = std::thread::scope(|scope| {
-        let zeroed = scope.spawn(|| fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100));
-        node.wait_for_failpoint("fuse.allocate.begin");
-        read_write(&node.path("link")).set_len(size as u64).unwrap();
-        node.set_failpoints(&format!("{failpoint} hold"));
-        node.wait_for_failpoint(failpoint);
-        let reads = node.counter("/fuse/calls/read");
-        let sent = scope.spawn(|| rustix::fs::sendfile(&inlet, &file, Some(&mut 0), 4 * PAGE));
-        wait_until("the read-ahead", || node.counter("/fuse/calls/read") > reads);
-        node.clear_failpoints();
-        let sent = sent.join().unwrap();
-        assert!(!node.log().contains("has not taken its size"), "the two waited for each other");
-        assert_eq!(sent, Ok(size));
-        zeroed.join().unwrap()
-    });
-    let first = fs::read(node.path("file")).unwrap()[0];
-    assert!(zeroed == Err(Errno::IO) || first == u8::from(zeroed.is_err()), "{zeroed:?} left {first}");
-    drop(file);
-    farm.finish();
-    zeroed
-}
-
-#[test]
-fn zeroing_a_range_does_not_wait_for_a_read_ahead_that_waits_for_a_smaller_size() {
-    assert_eq!(zero_beside_a_sendfile(6000, "fuse.allocate.begin"), Ok(()));
-}
-
-#[test]
-fn zeroing_a_range_does_not_wait_for_a_fill_of_the_last_page() {
-    assert_ne!(zero_beside_a_sendfile(3000, "fuse.allocate.begin"), Err(Errno::IO));
-    _ = zero_beside_a_sendfile(3000, "fuse.allocate.before_change");
-}
-
-/// Zeroes the start of a file on node 0, which node 1 cuts to 3,000 bytes once that call has begun. `before` comes first, and
-/// `late` after the node's last look for readers, unless it has refused the call.
-fn zero_beside_a_truncate(before: impl Fn(&File), late: impl Fn(&File) + Sync) -> Result<(), Errno> {
-    let farm = Farm::new(2);
-    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
-    let (node, file) = (farm.node(0), read_write(&farm.path(0, "file")));
-    let zero = || fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100);
-    before(&file);
-    node.set_failpoints("fuse.allocate.begin hold");
-    let zeroed = std::thread::scope(|scope| {
-        let zeroed = scope.spawn(zero);
-        node.wait_for_failpoint("fuse.allocate.begin");
-        read_write(&farm.path(1, "file")).set_len(3000).unwrap();
-        node.set_failpoints("fuse.allocate.before_reply hold");
-        wait_until("its verdict", || zeroed.is_finished() || node.log().contains("allocate.before_reply\n"));
-        let reads = node.counter("/fuse/calls/read");
-        let late = scope.spawn(|| late(&file));
-        wait_until("the late read", || late.is_finished() || node.counter("/fuse/calls/read") > reads);
-        node.clear_failpoints();
-        zeroed.join().unwrap()
-    });
-    assert!(!node.log().contains("has not taken its size"), "the two waited for each other");
-    assert_eq!(fs::read(farm.path(1, "file")).unwrap()[0], u8::from(zeroed.is_err()));
-    wait_until("another try to succeed", || zero().is_ok());
-    drop(file);
-    farm.finish();
-    zeroed
-}
-
-fn send_first_page(file: &File) -> Result<usize, Errno> {
-    let (_outlet, inlet) = std::io::pipe().unwrap();
-    rustix::fs::sendfile(&inlet, file, Some(&mut 0), PAGE)
-}
-
-#[test]
-fn zeroing_the_last_page_beside_a_truncate_is_refused_only_if_another_thread_reads_pages() {
-    assert_eq!(zero_beside_a_truncate(|_| {}, |_| {}), Ok(()));
-    let send = |size| move |file: &File| assert_eq!(send_first_page(file), Ok(size));
-    assert_eq!(zero_beside_a_truncate(send(PAGE), send(3000)), Err(Errno::OPNOTSUPP));
-}
-
-#[test]
-fn a_first_read_that_begins_as_the_zeroing_ends_stalls_nothing_and_shows_no_bytes_past_the_end() {
-    let send = |file: &File| assert!(matches!(send_first_page(file), Ok(3000) | Err(Errno::IO)));
-    assert_eq!(zero_beside_a_truncate(|_| {}, send), Ok(()));
-}
-
-#[test]
-fn such_a_read_succeeds() {
-    allmend_env::known_race("a-fill-waited-for-a-size-that-waited-for-it", "it has failed", || {
-        let sent = std::sync::OnceLock::new();
-        zero_beside_a_truncate(|_| {}, |file| sent.set(send_first_page(file)).unwrap()).unwrap();
-        assert_eq!(sent.get(), Some(&Ok(3000)), "it has failed");
-    });
-}
-
-#[test]
-fn zeroing_the_last_page_succeeds_just_after_a_truncate_through_another_name_or_node() {
-    let farm = Farm::with_writable_mappings(2);
-    fs::write(farm.path(0, "file"), [1; PAGE]).unwrap();
-    fs::hard_link(farm.path(0, "file"), farm.path(0, "link")).unwrap();
-    let file = read_write(&farm.path(0, "file"));
-    for node in 0..2 {
-        let cutter = read_write(&farm.path(node, "link"));
-        let mapping = Mapping::new(&cutter, PAGE, true);
-        for round in 0..20 {
-            file.write_all_at(&[1; 3 * PAGE], 0).unwrap();
-            mapping.set(100, round);
-            cutter.set_len(3000).unwrap();
-            assert_eq!(fallocate(&file, FallocateFlags::ZERO_RANGE, 0, 100), Ok(()), "node {node}");
-            assert_eq!([mapping.get(99), mapping.get(100)], [0, round]);
-        }
-    }
-    drop(file);
     farm.finish();
 }
 

@@ -77,7 +77,7 @@ const DISCARD: &str = r#"
 
 /// What each node is killed in.
 const HOLES: [[&str; 4]; 2] =
-    [["--punch-hole", "-o1000", "-l1638000", "punched"], ["--zero-range", "-o1000", "-l30000", "zeroed"]];
+    [["--punch-hole", "-o1000", "-l1638000", "punched"], ["--punch-hole", "-o1000", "-l30000", "zeroed"]];
 
 /// Lists all that a program can see, but for inode numbers and the sizes of directories.
 const LIST: &str = r#"

@@ -96,7 +96,7 @@ WRITES = dict(write=lambda m, at, data: os.pwrite(m.fd, data, at), direct=lambda
               append=lambda m, at, data: os.write(m.append, data), flag=lambda m, at, data: os.pwritev(m.fd, [data], 0, os.RWF_APPEND),
               copy=lambda m, at, data: (os.lseek(m.fd, at, 0), os.sendfile(m.fd, staged(data), 0, len(data)))[1],
               dsync=lambda m, at, data: os.pwrite(m.dsync, data, at), store=lambda m, at, data: os.preadv(staged(data), [m.view[at:at + len(data)]], 0))
-APPENDS, MODES = ("append", "flag"), dict(allocate=0, reserve=1, punch=3, zero=16)
+APPENDS, MODES = ("append", "flag"), dict(allocate=0, reserve=1, punch=3)
 
 
 def somewhere(size): return min(LIMIT, max(0, pick([0, size, size, random.randint(0, size), random.randint(0, size), random.randint(0, size), size + length()]) // (unit := pick([1, 1, 512, 512 if is_small else 4096])) * unit))
@@ -111,7 +111,7 @@ def change(mount, size):
     if kind == "store": kind, count = (kind, min(count, size - at)) if is_mapped and at < size else ("write", count)
     if kind == "copy": count = min(count, 32768)  # A longer one is several writes.
     if kind == "direct": at, count = at // 4096 * 4096, -(-count // 4096) * 4096
-    data = random.randbytes(count) if kind in WRITES else bytes(count) if kind in ("punch", "zero") else None
+    data = random.randbytes(count) if kind in WRITES else bytes(count) if kind == "punch" else None
     before = pending[-1].mount if pending else mount
     pending.append(Change(kind, at, at + count, data, mount, None))
     try:

@@ -91,12 +91,12 @@ def attributes(a, b):
         os.removexattr(f"{b}/file", name), same(refusal(os.getxattr, f"{a}/file", name), "ENODATA")
 
 
-@trial("N8 A2")
+@trial("N8 A2 A7")
 def holes(a, b):
     here, there, data = create(f"{a}/file"), create(f"{b}/file"), bytearray(os.urandom(3 * MIB))
     os.write(here, data), same(os.pread(there, 4 * MIB, 0), data)
-    for mode, at, size in (3, MIB - 100, MIB + 200), (16, 5000, 9000):  # a punch, and a zeroed range
-        fallocate(here, mode, at, size)
+    for at, size in (MIB - 100, MIB + 200), (5000, 9000):
+        same(refusal(fallocate, here, 16, at, size), "ENOTSUP"), fallocate(here, 3, at, size)
         data[at:at + size] = bytes(size)
         same(os.pread(there, 4 * MIB, 0), data)
     same((os.lseek(there, MIB // 2, os.SEEK_HOLE), os.lseek(there, MIB, os.SEEK_DATA)), (MIB, 2 * MIB))

@@ -183,11 +183,6 @@ pub enum Allocate {
     },
     /// Makes it a hole.
     Punch,
-    /// Sets space aside for it, and then makes it read as zeros.
-    Zero {
-        /// Whether the size stays as it is, even if the range goes past it.
-        keep_size: bool,
-    },
 }
 
 /// What [`Fs::seek`](crate::Fs::seek) looks for.

@@ -1,4 +1,4 @@
-//! Punching holes, and zeroing ranges. A zeroed range is a hole that keeps its blocks, as space set aside.
+//! Punching holes.
 //!
 //! A hole takes effect in one transaction, so a crash or an interrupt leaves all of it or none. But it may have more extents
 //! than that can free, and the blocks at its edges are zeroed in place. So the inode records it as *unfinished*. Readers
@@ -9,6 +9,8 @@
 //! to its edges, and a truncate that cuts off all of a hole drops the record instead of finishing it. An edge that
 //! goes bad later is moved to another block (see `relocate`), which is the one case that takes space. If that cannot be
 //! done, a write that lies wholly past the hole goes on beside the record.
+//!
+//! A volume may also have an unfinished hole that keeps its blocks, which an earlier release made for `FALLOC_FL_ZERO_RANGE`.
 
 use std::ops::{ControlFlow, Range};
 
@@ -47,46 +49,8 @@ impl Fs {
             return self.write_back(locked).await;
         }
         self.regain_spare(locked, space).await?;
-        self.begin_hole(Edit::new(self, locked, space), locked, bytes, false).await
-    }
-
-    /// The same for `bytes` that have blocks and keep them. The file grows to `size`, if it is shorter.
-    pub(super) async fn zero(
-        &self,
-        locked: &Exclusive,
-        bytes: Range<u64>,
-        size: u64,
-        space: &Reservation,
-    ) -> Result<()> {
-        let (old_size, inner) = (locked.size(), inner_blocks(&bytes));
+        // One transaction has as much of the hole as fits, and a record of the rest.
         let mut edit = Edit::new(self, locked, space);
-        // A write to one of these blocks brings zeros for the rest of it, which a crash must not leave among the old bytes.
-        edit.precedes_data = true;
-        if !inner.is_empty() {
-            // These two may have to be cut, which takes space.
-            for index in [inner.start, inner.end - 1] {
-                if let Some(mapping) = edit.tree.next_mapping(index).await? {
-                    edit.unwrite(mapping, inner.clone()).await?;
-                }
-            }
-        }
-        if size > old_size {
-            // What lies past the size in the last block is undefined.
-            self.store_as_read(locked, (old_size % BLOCK != 0).then_some(old_size / BLOCK)).await?;
-            edit.fields().size = size.into();
-            edit.fields().set(Flag::Sparse, true);
-        }
-        self.begin_hole(edit, locked, bytes, true).await
-    }
-
-    /// Commits `edit`, with as much of the hole as fits and a record of the rest.
-    async fn begin_hole(
-        &self,
-        mut edit: Edit<'_>,
-        locked: &Exclusive,
-        bytes: Range<u64>,
-        keeps_blocks: bool,
-    ) -> Result<()> {
         let mut has_edge = false;
         for edge in edges(&bytes) {
             if self.has_data(locked, edge.clone()).await? {
@@ -94,7 +58,7 @@ impl Fs {
                 has_edge = true;
             }
         }
-        let is_cleared = edit.clear_blocks(inner_blocks(&bytes), keeps_blocks).await?;
+        let is_cleared = edit.clear_blocks(inner_blocks(&bytes), false).await?;
         let is_unfinished = has_edge || !is_cleared;
         if is_unfinished {
             self.expect_writable_edges(locked, &bytes).await?;
@@ -102,8 +66,8 @@ impl Fs {
         edit.touch(now());
         let fields = edit.fields();
         if is_unfinished {
-            let (start, end, keeps_blocks) = (bytes.start.into(), bytes.end.into(), keeps_blocks.into());
-            fields.hole = Hole { start, end, content_version: fields.content_version, keeps_blocks };
+            let (start, end) = (bytes.start.into(), bytes.end.into());
+            fields.hole = Hole { start, end, content_version: fields.content_version, keeps_blocks: 0 };
             edit.fate = Fate::Listed;
         }
         self.commit([edit]).await.map(drop)

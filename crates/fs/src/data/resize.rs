@@ -46,8 +46,7 @@ impl Fs {
         if allocate != Allocate::Punch && length / BLOCK > self.superblock.space_blocks() {
             return Err(Error::NoSpace);
         }
-        let grows =
-            matches!(allocate, Allocate::Reserve { keep_size: false } | Allocate::Zero { keep_size: false });
+        let grows = allocate == Allocate::Reserve { keep_size: false };
         let new_size = if grows { end } else { 0 };
         let (mut from, mut growth, has_hole) = (Some(offset), Growth::default(), Cell::new(false));
         let mut steps = 0;
@@ -67,17 +66,12 @@ impl Fs {
                     Allocate::Reserve { keep_size } => {
                         return Ok((self.reserve_step(&locked, start..end, keep_size, space).await?, growth));
                     }
-                    Allocate::Zero { .. } => match self.reserve_step(&locked, start..end, true, space).await?
-                    {
-                        None => self.zero(&locked, offset..end, new_size, space).await?,
-                        next => return Ok((next, growth)),
-                    },
                     Allocate::Punch => self.punch(&locked, offset..end, space).await?,
                 }
                 has_hole.set(true);
                 Ok((locked.fields().unfinished_hole().map(|_| start), growth))
             };
-            if allocate != Allocate::Punch && !has_hole.get() {
+            if allocate != Allocate::Punch {
                 self.stock_runs_for(end).await?;
             }
             let is_first = start == offset && !has_hole.get();

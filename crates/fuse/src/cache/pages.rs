@@ -30,7 +30,6 @@ use super::inodes::{File, Inode};
 use super::pieces::{PIECES_MAX, Pieces};
 use super::pinners::Pinners;
 use super::witnesses::Witnesses;
-use super::zeroing::Readers;
 use super::{Cache, count};
 use crate::protocol::abi::NodeId;
 use crate::protocol::notification::Notification;
@@ -67,7 +66,8 @@ pub struct Pages {
     pub were_written: Cell<bool>,
     pub pinners: Pinners,
     pub witnesses: Witnesses,
-    pub readers: Readers,
+    /// The last thread that has asked for one.
+    pub last_reader: Cell<Option<u32>>,
     pub pieces: Pieces,
     /// Held while they are written back for a reader.
     pub(super) cleaning: tokio::sync::Mutex<()>,

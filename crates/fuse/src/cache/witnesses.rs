@@ -311,8 +311,7 @@ impl Cache {
         let inode = witnesses[0].inode;
         let only_user = file
             .pages()
-            .readers
-            .last
+            .last_reader
             .get()
             .filter(|_| file.any_inode(|it| it.id == inode && it.opens.get() == 1));
         let hold = async {

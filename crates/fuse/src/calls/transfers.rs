@@ -15,7 +15,6 @@ use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
 use crate::cache::pages::PATIENCE;
 use crate::cache::size::Effort;
-use crate::cache::zeroing::Zeroing;
 use crate::kernel::Write;
 use crate::protocol::abi::{self, FallocateIn, LseekIn, SizeOut, TransferIn};
 use crate::protocol::reply::Reply;
@@ -90,7 +89,7 @@ impl Adapter {
         self.cache.replace_witnesses(inode, bytes.clone());
         expect_wanted()?;
         let (fill, arrived) = (self.cache.begin_fill(inode, bytes.clone(), request.header.unique), now());
-        file.pages().readers.add(request.header.thread);
+        file.pages().last_reader.set(Some(request.header.thread));
         failpoint("fuse.fill.begin").await;
         if file.is_mapped() {
             self.cache.kernel.expect_dirty_pages().await;
@@ -145,9 +144,9 @@ impl Adapter {
             } else if is_early || inode.yields_to_alias() {
                 // The next try waits for it.
             } else if !inode.size.is_up_to(size, is_short) && self.cache.is_in_use(inode) {
-                if (is_read_ahead || inode.is_kept_large()) && effort.spent() >= READ_AHEAD_EFFORT_MAX {
+                if is_read_ahead && effort.spent() >= READ_AHEAD_EFFORT_MAX {
                     // A thread that keeps the size as it is (`FUSE_I_SIZE_UNSTABLE`) may be asleep on one of its pages.
-                    return Err(if is_read_ahead { Errno::AGAIN } else { Errno::IO });
+                    return Err(Errno::AGAIN);
                 }
                 self.cache.kernel.note_waiter(request.header.thread);
                 effort.spend(file, size, Box::pin(self.cache.approach(inode, size, is_short))).await?;
@@ -302,7 +301,7 @@ impl Adapter {
         let how = match mode & !libc::FALLOC_FL_KEEP_SIZE {
             0 => Allocate::Reserve { keep_size },
             libc::FALLOC_FL_PUNCH_HOLE if keep_size => Allocate::Punch,
-            libc::FALLOC_FL_ZERO_RANGE => Allocate::Zero { keep_size },
+            // `FALLOC_FL_ZERO_RANGE` too: the kernel would hold its size while it waits for a page that needs the true one.
             _ => return Err(Errno::OPNOTSUPP),
         };
         let (open, file, end) = (self.handle(handle)?, &inode.file, offset + length);
@@ -317,17 +316,6 @@ impl Adapter {
         let _changing = self.changing(file, Some(offset..if punches { end } else { offset })).await?;
         file.note_change();
         let punching = punches.then(|| file.punching());
-        let judge = async || {
-            if !punches || keep_size {
-                return Ok(Zeroing::Safe);
-            }
-            let size = self.size_in_kernel(inode, true, false).await?.size;
-            Ok(Box::pin(self.cache.judge_zeroing(inode, end, size.max(end), request.header.thread)).await)
-        };
-        if judge().await? == Zeroing::Refused {
-            // Programs know this answer, and write zeros instead.
-            return Err(Errno::OPNOTSUPP);
-        }
         failpoint("fuse.allocate.before_change").await;
         let allocated = self.fs.allocate_for(&open.handle, how, offset, length, &self.sender(request)).await;
         punching.iter().for_each(|punching| punching.has_made_hole());
@@ -342,23 +330,11 @@ impl Adapter {
             self.fs.sync_own(&open.handle).await.map_err(errno)?;
         }
         self.confirm_change_of(file.id).await;
-        // The first reader may have come meanwhile, or after a lost lease a truncate.
-        let zeroing = judge().await?;
-        if zeroing == Zeroing::Refused {
-            tracing::warn!(
-                "zeroing a range of inode {} fails, since it has met a truncate and a read",
-                file.id
-            );
-            return Err(Errno::IO);
-        }
         failpoint("fuse.allocate.before_reply").await;
         self.size_in_kernel(inode, true, false).await?;
         self.cache.extended_by(inode, if keep_size { 0 } else { end }, request.header.thread);
         if punches {
             self.cache.punched_by(inode, offset..end, request.header.thread);
-        }
-        if zeroing == Zeroing::Unread {
-            self.cache.kept_large_by(inode, request.header.thread);
         }
         Ok(Reply::Empty)
     }

@@ -304,7 +304,6 @@ impl Client {
         let (op, allocate) = match below(4) {
             0 => (File::Reserve(0), Allocate::Reserve { keep_size: true }),
             1 => (File::Reserve(offset + length), Allocate::Reserve { keep_size: false }),
-            2 => (File::Punch(offset..offset + length), Allocate::Zero { keep_size: true }),
             _ => (File::Punch(offset..offset + length), Allocate::Punch),
         };
         self.farm.budget.charge(length / BLOCK);
