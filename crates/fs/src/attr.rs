@@ -73,6 +73,18 @@ impl Fs {
         })
     }
 
+    /// [`Fs::getattr`] under the shared lock, with a `prepare` as for [`Fs::read_for_cache`].
+    pub async fn getattr_for_cache(&self, file: FileId, prepare: impl AsyncFn(u64)) -> Result<Attr> {
+        crate::silent::restart_if_void(async || {
+            let locked = self.shared(file).await?;
+            prepare(locked.size()).await;
+            self.expect_unfenced()?;
+            self.expect_not_void(file)?;
+            Ok(self.attr(&locked))
+        })
+        .await
+    }
+
     /// [`Fs::stat`], but only a directory can come without its lock.
     pub(crate) async fn stat_and_lock(&self, file: FileId) -> Result<(Attr, Option<Shared>)> {
         if file.is_directory() {

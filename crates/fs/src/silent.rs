@@ -6,8 +6,8 @@
 //! a node holds exclusively only what it is changing, because that does wait for the fence.
 //!
 //! Many pages take longer to drop than their node takes to recover. Such a node pins [`Lock::Pages`] for each of those
-//! files, and the view lists it as *lingering* once it is dead. Until that ends, the contents of the files that it had
-//! pinned stay as they are. Nothing else waits for it.
+//! files, and the view lists it as *lingering* once it is dead. Until that ends, the bytes of the files that it had
+//! pinned stay as they are. Nothing else waits for it, not even an append.
 
 use std::cell::RefCell;
 
@@ -65,13 +65,18 @@ pub(crate) async fn restart_if_void<T>(mut read: impl AsyncFnMut() -> Result<T>)
 impl Fs {
     /// Locks `file` for a change of its bytes or its size. While it waits for a silent node's pages, it holds nothing.
     pub(crate) async fn exclusive_contents(&self, file: FileId) -> Result<Exclusive> {
+        self.exclusive_contents_from(file, 0).await
+    }
+
+    /// The same for a change that leaves the bytes before `offset` as they are.
+    pub(crate) async fn exclusive_contents_from(&self, file: FileId, offset: u64) -> Result<Exclusive> {
         loop {
             let locked = self.exclusive(file).await?;
             if locked.guard().has_void_readers() {
                 drop(locked);
                 reached("a writer waited for a void reader's pages");
                 Box::pin(self.locks.outlast_void_readers(Lock::File(file).key())).await?;
-            } else if self.may_have_lingering_pages(file) {
+            } else if offset < locked.size() && self.may_have_lingering_pages(file) {
                 drop(locked);
                 Box::pin(self.outlast_lingering_pages(file)).await?;
             } else {

@@ -2,9 +2,12 @@
 //!
 //! `POSIX_ACL` has the kernel check permissions, as `default_permissions` does, before the node checks them again.
 //!
-//! Four are left out on purpose. `WRITEBACK_CACHE` would
+//! Three are left out on purpose. `WRITEBACK_CACHE` would
 //! have it keep writes from us. With `ATOMIC_O_TRUNC` it would zero `i_size` at some time after an `OPEN`. With
-//! `ASYNC_DIO` one thread could send requests without limit. With `AUTO_INVAL_DATA` any `stat` could wait for pages.
+//! `ASYNC_DIO` one thread could send requests without limit.
+//!
+//! A mount gets either `AUTO_INVAL_DATA`, which cached reads need, or `DIRECT_IO_ALLOW_MMAP`, which allows dirty pages. With both,
+//! any `stat` could wait for those to be written. The node goes by what is agreed, and not by its options.
 
 use std::io;
 
@@ -26,7 +29,8 @@ const REQUIRED: u64 = feature::ASYNC_READ
     | feature::POSIX_ACL
     | feature::MAX_PAGES
     | feature::HANDLE_KILLPRIV_V2;
-const IN_OLDEST_KERNEL: u64 = REQUIRED | feature::CACHE_SYMLINKS | feature::EXPORT_SUPPORT;
+const IN_OLDEST_KERNEL: u64 =
+    REQUIRED | feature::AUTO_INVAL_DATA | feature::CACHE_SYMLINKS | feature::EXPORT_SUPPORT;
 const WANTED: u64 = IN_OLDEST_KERNEL
     | feature::INIT_EXT
     | feature::HAS_EXPIRE_ONLY
@@ -69,6 +73,8 @@ pub struct Features {
     pub expires_dentries: bool,
     /// Whether a descriptor that bypasses the page cache can be mapped shared. Only then can a page become dirty.
     pub maps_direct_files: bool,
+    /// Whether read-only descriptors use the page cache. See `cache/reading.rs`.
+    pub caches_reads: bool,
     /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
     pub drops_after_write_back: bool,
     /// Whether the reply to a copy raises the size as that to a write does. It does from Linux 5.16.
@@ -100,6 +106,7 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], terms: Terms) -> io::Resul
         asks_for_handles: features & feature::EXPORT_SUPPORT != 0,
         expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
+        caches_reads: features & feature::AUTO_INVAL_DATA != 0,
         drops_after_write_back: minor >= 44,
         copies_raise_size: minor >= 36 && !terms.oldest_kernel,
         rereads_from_start: (40..46).contains(&minor),
@@ -144,6 +151,9 @@ pub fn agree(request: &mut Request, terms: Terms, max_pages: u16) -> io::Result<
             return Err(io::Error::new(io::ErrorKind::Unsupported, advice));
         }
         Mappings::Writable | Mappings::AsOffered => {}
+    }
+    if features & feature::DIRECT_IO_ALLOW_MMAP != 0 {
+        features &= !feature::AUTO_INVAL_DATA;
     }
     let answer = InitOut {
         major: abi::MAJOR,

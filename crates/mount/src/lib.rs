@@ -61,7 +61,7 @@ pub struct Options {
 impl Options {
     /// What a new mount asks of its kernel.
     fn terms(&self) -> Terms {
-        let mappings = if self.writable_mappings { Mappings::Writable } else { Mappings::AsOffered };
+        let mappings = if self.writable_mappings { Mappings::Writable } else { Mappings::ReadOnly };
         Terms { oldest_kernel: self.oldest_kernel, mappings }
     }
 

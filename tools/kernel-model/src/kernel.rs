@@ -43,11 +43,11 @@ pub struct Settings {
     // It lets a `stat` see made-up times; how often was not measured. Off only on an idle machine, where no thread
     // is delayed. Every campaign turns it on. See `journal/bugs/stat-showed-mode-0.md`.
     pub tears_attributes: bool,
-    /// Whether a thread may be delayed between finding its pages and reading the size (`filemap_read`). Nothing that
-    /// a server does can reach a page that has been found.
+    /// Whether a `splice` that asks for nothing may be delayed between finding its pages and reading the size, as a `read`
+    /// always may. Nothing that a server does can reach a page that has been found.
     // It shows zeros past a file's end; how often was not measured. Off, even in campaigns, since no server can
     // prevent them. `ALLMEND_SIM=splits` turns it on. See `journal/bugs/reads-gave-zeros-past-the-end.md`.
-    pub splits_reads: bool,
+    pub splits_splices: bool,
 }
 
 impl Settings {
@@ -60,7 +60,7 @@ impl Settings {
             preempt_one_in: 0,
             preempt_max: Duration::ZERO,
             tears_attributes: false,
-            splits_reads: false,
+            splits_splices: false,
         }
     }
 }

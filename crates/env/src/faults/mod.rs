@@ -76,6 +76,12 @@ bugs! {
     NameOutlivesChange = "name-outlives-change",
     /// Leave the kernel's size short when another node extends an open file.
     SizeNotRaised = "size-not-raised",
+    /// Let an `open` keep the pages that have outlasted their file's lock.
+    OldPagesKept = "old-pages-kept",
+    /// Raise the kernel's size while a reader may have the last page in hand.
+    LastPageInHand = "last-page-in-hand",
+    /// Leave the kernel the page in which a truncate ends, which it then clears under a reader.
+    CutPageCleared = "cut-page-cleared",
     /// Leave a mapped page in place under a write that bypasses it.
     PageUndoesWrite = "page-undoes-write",
     /// Fill a page that can be dirtied under the shared lock.

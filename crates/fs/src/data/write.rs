@@ -51,9 +51,13 @@ impl Fs {
         let size = self.inodes.borrow().get(&handle.file()).map_or(0, |inode| inode.size());
         let at = deed::earlier_offset().map_or(at, WriteAt::Offset);
         let is_page = matches!(at, WriteAt::Within(_));
+        let first_changed = match at {
+            WriteAt::Offset(offset) | WriteAt::Within(offset) => offset,
+            WriteAt::End | WriteAt::EndAt(_) => u64::MAX,
+        };
         self.stock_runs_for(size + data.len() as u64).await?;
         let attempt = async |space: &Reservation, is_last: bool| {
-            let locked = match self.growable(handle.file(), space).await {
+            let locked = match self.changeable(handle.file(), first_changed..u64::MAX, space).await {
                 Err(error @ (Error::Disk(_) | Error::BadSum { .. } | Error::NoSpace)) if !is_last => {
                     Box::pin(self.past_its_hole(handle.file(), at)).await?.ok_or(error)?
                 }
@@ -162,12 +166,17 @@ impl Fs {
 
     /// The same for a caller of [`Fs::resize`]. A hole that the new `size` cuts off is left for that to drop.
     pub(crate) async fn resizable(&self, file: FileId, size: u64, space: &Reservation) -> Result<Exclusive> {
+        self.changeable(file, 0..size, space).await
+    }
+
+    /// The same for a change that keeps what lies before `bytes`, and cuts off what lies past them.
+    async fn changeable(&self, file: FileId, bytes: Range<u64>, space: &Reservation) -> Result<Exclusive> {
         loop {
-            let locked = self.exclusive_contents(file).await?;
+            let locked = self.exclusive_contents_from(file, bytes.start).await?;
             locked.expect_regular()?;
             // The lock may have taken long to come, and a killed job must not write over its successor.
             interrupt::check()?;
-            let hole = locked.fields().unfinished_hole().filter(|_| !locked.is_hole_cut_off_at(size));
+            let hole = locked.fields().unfinished_hole().filter(|_| !locked.is_hole_cut_off_at(bytes.end));
             if !locked.fields().has(Flag::Trimming) && hole.is_none() {
                 return Ok(locked);
             }

@@ -306,7 +306,10 @@ impl Cache {
         let is_settled = state.settled_from.get().is_some_and(|settled| settled <= now());
         // To store anything would open the gate for an instant.
         let shows_doubted = inode.has_doubted_names() && inode.timeout_may_be_running();
-        if (state.is_losing_link.get() || shows_doubted) && !state.rights.are_behind.get() {
+        // For a new `mtime` the caller would drop every page, and wait for those that are being filled.
+        let would_drop_pages = inode.reading.has_descriptors() && !state.is_stored();
+        if (state.is_losing_link.get() || shows_doubted || would_drop_pages) && !state.rights.are_behind.get()
+        {
             return self.discard(inode, new, thread);
         }
         if is_settled && !would_resize() {
@@ -517,7 +520,8 @@ impl Cache {
         let (state, is_directory) = (&inode.attributes, inode.file.id.is_directory());
         // A directory's made-up attributes cannot come late once the replies that make its inode are in.
         let is_guess = state.is_placeholder && !(is_directory && is_getattr && inode.finders.are_in());
-        if is_guess || !(state.no_timeout_until.get()..valid_until).contains(&now()) {
+        let is_read = inode.reading.has_descriptors();
+        if is_guess || is_read || !(state.no_timeout_until.get()..valid_until).contains(&now()) {
             return Timeout::NONE;
         }
         inode.note_kept();

@@ -28,12 +28,13 @@ use super::gates::Gate;
 use super::ids::Ids;
 use super::names::{Names, Trust};
 use super::pages::{Filled, Pages};
+use super::reading::Reading;
 use super::receipts::Receipts;
 use super::size::Size;
 use crate::protocol::abi::{Attr, NodeId};
 use crate::protocol::reply::{Entry, Timeout};
-use crate::tables::Tables;
 use crate::tables::inodes::InodeRecord;
+use crate::tables::{Header, Tables};
 
 /// A name in one of the kernel's directories.
 pub type Name = (NodeId, Bytes);
@@ -48,6 +49,7 @@ pub struct Inode {
     pub attributes: Attributes,
     pub size: Size,
     pub filled: Filled,
+    pub reading: Reading,
     pub trust: Trust,
     directory: Option<Box<Directory>>,
     pub(super) exposure: RefCell<Option<Box<Exposure>>>,
@@ -242,6 +244,10 @@ impl Inodes {
         inodes
     }
 
+    pub(super) fn header(&self) -> Option<Header> {
+        self.tables.as_ref().map(|tables| tables.header)
+    }
+
     /// Gives each further inode a record in `tables`, and if ids are counted one after `last_id`.
     pub fn keep_in(&mut self, tables: Rc<Tables>, last_id: u64) {
         self.tables = Some(tables);
@@ -413,6 +419,7 @@ impl Inodes {
             opens: Cell::default(),
             writers: Cell::default(),
             executions: Cell::default(),
+            reading: Reading::default(),
             names: RefCell::new(Vec::with_capacity(1)),
             last_parent: Cell::new(NodeId::ROOT),
             is_private: Cell::default(),

@@ -14,10 +14,12 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use allmend_env::{Bug, Instant, now, planted, sleep, sleep_until, spawn};
+use futures::future::join_all;
 use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
 
 use super::Cache;
+use super::attributes::RETRY;
 use crate::kernel::Posted;
 use crate::kernel::{Kernel, Sight, WAIT_FOR_UNSEEN};
 use crate::tables::inodes::InodeRecord;
@@ -53,6 +55,20 @@ impl Receipt {
 
     pub async fn wait(&self, kernel: &dyn Kernel) {
         self.collect(kernel, true).await;
+    }
+
+    /// The same for what a thread does without sleeping. It may be asleep on a page whose fill waits for the caller.
+    pub(super) async fn wait_while_awake(&self, kernel: &dyn Kernel) {
+        let falls_asleep = async {
+            while matches!(kernel.look_at(self.thread).await, Sight::Running { .. } | Sight::Hidden) {
+                sleep(RETRY).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = self.wait(kernel) => {}
+            () = falls_asleep => self.arrive(),
+        }
     }
 
     async fn collect(&self, kernel: &dyn Kernel, is_urgent: bool) {
@@ -124,11 +140,10 @@ pub struct Awaited(RefCell<FxHashMap<u32, Weak<Receipt>>>);
 impl Awaited {
     /// The receipt for the reply that `thread` is about to be sent, in this turn of the event loop.
     pub fn expect(&self, thread: u32) -> Rc<Receipt> {
-        let mut awaited = self.0.borrow_mut();
-        if let Some(receipt) = awaited.get(&thread).and_then(Weak::upgrade).filter(|receipt| !receipt.is_in())
-        {
+        if let Some(receipt) = self.outstanding(thread) {
             return receipt;
         }
+        let mut awaited = self.0.borrow_mut();
         let due = match planted(Bug::OvertakenReply) {
             true => Some(now()),
             false => (thread == 0).then(|| now() + WAIT_FOR_UNSEEN),
@@ -142,6 +157,10 @@ impl Awaited {
             awaited.insert(thread, Rc::downgrade(&receipt));
         }
         receipt
+    }
+
+    pub(super) fn outstanding(&self, thread: u32) -> Option<Rc<Receipt>> {
+        self.0.borrow().get(&thread).and_then(Weak::upgrade).filter(|receipt| !receipt.is_in())
     }
 
     /// A request of `thread` has arrived, so it has done with its earlier ones.
@@ -197,5 +216,11 @@ impl Receipts {
         for receipt in receipts {
             receipt.wait(kernel).await;
         }
+    }
+
+    /// See [`Receipt::wait_while_awake`].
+    pub(super) async fn wait_while_awake(&self, kernel: &dyn Kernel) {
+        let receipts = self.0.borrow().clone();
+        join_all(receipts.iter().map(|receipt| receipt.wait_while_awake(kernel))).await;
     }
 }

@@ -48,6 +48,10 @@ impl Cache {
             if record.may_have_pages() {
                 inode.filled.may_be_anything();
             }
+            if self.features.caches_reads {
+                // An `open` that was told to drop them may have yet to run.
+                inode.reading.may_have_old_pages();
+            }
             inode.is_private.set(record.is_dead());
             match record.place() {
                 (Some(parent), Some(name)) => {

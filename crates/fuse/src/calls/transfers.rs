@@ -154,6 +154,11 @@ impl Adapter {
                 failpoint("fuse.fill.after_size").await;
             } else if !is_spoilt {
                 fill.finish();
+                self.cache.filled_for(
+                    inode,
+                    bytes.start..bytes.start + data.len() as u64,
+                    request.header.thread,
+                );
                 self.cache.drop_after_punches(inode, &bytes, &data);
                 if file.is_mapped() {
                     self.pins.may_be_mapped(file);
@@ -321,7 +326,7 @@ impl Adapter {
             if !punches || keep_size {
                 return Ok(Zeroing::Safe);
             }
-            let size = self.size_in_kernel(inode, true, false).await?.size;
+            let size = self.size_in_kernel(inode).await?.size;
             Ok(Box::pin(self.cache.judge_zeroing(inode, end, size.max(end), request.header.thread)).await)
         };
         if judge().await? == Zeroing::Refused {
@@ -352,7 +357,7 @@ impl Adapter {
             return Err(Errno::IO);
         }
         failpoint("fuse.allocate.before_reply").await;
-        self.size_in_kernel(inode, true, false).await?;
+        self.size_in_kernel(inode).await?;
         self.cache.extended_by(inode, if keep_size { 0 } else { end }, request.header.thread);
         if punches {
             self.cache.punched_by(inode, offset..end, request.header.thread);

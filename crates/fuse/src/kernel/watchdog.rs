@@ -21,7 +21,7 @@ pub trait Watchdog {
     fn keep_callers(&self, until: allmend_env::Instant) -> bool;
 
     /// Has the pages of an inode dropped if the lease ends, for as long as the result lives. `None` if only the node can.
-    fn post_pages(&self, inode: NodeId, may_be_dirtied: bool) -> Option<Posted>;
+    fn post_pages(&self, inode: NodeId, kind: PageKind) -> Option<Posted>;
 
     /// Has the end of an open file hidden if the node ends, for as long as the result lives.
     fn post(&self, inode: NodeId) -> Option<Posted>;
@@ -31,4 +31,15 @@ pub trait Watchdog {
 
     /// Keeps the size of `inode` as it is until `thread` has run, if the node ends while the result lives.
     fn post_seek(&self, inode: NodeId, thread: u32) -> Option<Posted>;
+}
+
+/// What an inode's pages are to the watchdog.
+#[derive(Clone, Copy)]
+pub enum PageKind {
+    /// They must be gone within the lease's margin.
+    Clean,
+    /// They may be dirty, and their drop may then block.
+    Writable,
+    /// Other nodes leave them alone for the time that the heartbeat states.
+    Pinned,
 }

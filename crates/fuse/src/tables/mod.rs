@@ -80,6 +80,10 @@ pub enum Field {
     BeatCount,
     /// Set once an overlay has shown itself.
     HasMetOverlay,
+    /// For how many nanoseconds, at least, other nodes would leave the server's pinned pages alone.
+    DropTimeStated,
+    /// Until when [`Field::PagesWentInTime`] may yet be set, since the watchdog is still dropping those.
+    PagesDueAt,
 }
 
 /// The header, which any thread or forked process may use.

@@ -34,15 +34,15 @@ pub struct Board {
 pub enum List {
     Open,
     Sought,
-    /// The inodes that have pages, none of which can be dirty.
+    /// These three have the inodes with pages, by [`PageKind`](allmend_fuse::PageKind).
     Clean,
-    /// The other inodes that have pages.
     Writable,
+    Pinned,
     /// Those whose ends are hidden until a successor comes.
     Ends,
 }
 
-const LISTS: usize = 5;
+const LISTS: usize = 6;
 
 /// What the watchdog reads.
 pub struct Notices {

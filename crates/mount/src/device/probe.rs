@@ -130,8 +130,8 @@ fn serve(device: &OwnedFd, terms: Terms) -> io::Result<Kind> {
                 if minor >= MINOR_SYNCING_BLOCK_MOUNTS && features & abi::feature::HAS_SYNCFS == 0 {
                     kind = Kind::Block;
                 }
-                // Checks of rights would add to the requests that are counted here.
-                answer.flags &= !(abi::feature::POSIX_ACL as u32);
+                // Checks of rights and of timeouts would add to the requests that are counted here.
+                answer.flags &= !((abi::feature::POSIX_ACL | abi::feature::AUTO_INVAL_DATA) as u32);
                 Ok(Reply::Data(answer.as_bytes().to_vec().into()))
             }
             Some(Opcode::Lookup) if request.take_name()? == b"kept"[..] => {

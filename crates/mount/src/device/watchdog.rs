@@ -1,6 +1,6 @@
 //! The adapter's notices for the watchdog, which go on the board that both share.
 
-use allmend_fuse::{Kernel, NodeId, Posted, Watchdog};
+use allmend_fuse::{Kernel, NodeId, PageKind, Posted, Watchdog};
 
 use super::Device;
 use super::board::List;
@@ -11,8 +11,12 @@ impl Watchdog for Device {
         !self.is_cut_off()
     }
 
-    fn post_pages(&self, inode: NodeId, may_be_dirtied: bool) -> Option<Posted> {
-        let list = if may_be_dirtied { List::Writable } else { List::Clean };
+    fn post_pages(&self, inode: NodeId, kind: PageKind) -> Option<Posted> {
+        let list = match kind {
+            PageKind::Clean => List::Clean,
+            PageKind::Writable => List::Writable,
+            PageKind::Pinned => List::Pinned,
+        };
         Some(Box::new(self.board.is_watched.get().then(|| self.board.post(list, inode))??))
     }
 
@@ -29,6 +33,6 @@ impl Watchdog for Device {
     }
 
     fn post_gate(&self, dir: NodeId) -> Option<Posted> {
-        self.post_pages(dir, false)
+        self.post_pages(dir, PageKind::Clean)
     }
 }

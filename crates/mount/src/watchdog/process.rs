@@ -27,7 +27,10 @@ use crate::watchdog::relief::{Punctuality, Relief};
 use crate::watchdog::sweep::{STEP, Sweep};
 
 /// Those that cannot be dirty come first, since the others can use up the sweepers.
-const WITH_PAGES: &[List] = &[List::Clean, List::Writable];
+const WITH_PAGES: &[List] = &[List::Clean, List::Pinned, List::Writable];
+
+/// The same, by the two times that [`Punctuality`] allows them.
+const BY_DEADLINE: [&[List]; 2] = [&[List::Clean, List::Writable], &[List::Pinned]];
 
 /// How often the board is looked at while the node has no lease, once its pages are gone.
 const SILENT_POLL: Duration = Duration::from_millis(20);
@@ -173,7 +176,7 @@ impl Watch<'_> {
     fn watch_lease<T>(&self, wait: impl Fn(Duration) -> Option<T>) -> T {
         let (drop_pages, fork) = (|inode, _| self.kernel.drop_pages(inode), || self.fork());
         let (mut lapse, mut pause) = (None::<(Instant, _, _)>, Duration::ZERO);
-        let (with_pages, unseen_until) = (Cell::new([0; LATE_MAX]), Cell::default());
+        let (with_pages, unseen_until) = (Cell::new([[0; LATE_MAX]; 2]), Cell::default());
         // A seek that has found the attributes valid has the inode's lock until it has read the size.
         let expire = |inode, _| {
             self.kernel.expire_attributes(inode);
@@ -182,7 +185,7 @@ impl Watch<'_> {
         };
         let hide_end = |inode: NodeId, place| {
             // Its last page would show zeros past the end. If such a file changes, the successor bars its holders.
-            if !with_pages.get().contains(&inode.0) {
+            if !with_pages.get().as_flattened().contains(&inode.0) {
                 self.outlast_seeks(inode, unseen_until.get());
                 self.hide_end_for_successor(inode, place);
             }
@@ -206,15 +209,19 @@ impl Watch<'_> {
             }
             // Each time, since the node may have been about to open it.
             self.gate.get().inspect(|gate| gate.shut());
-            let (_, sweep, combers) = lapse.get_or_insert_with(|| {
+            let (_, sweeps, combers) = lapse.get_or_insert_with(|| {
+                let sweeps = BY_DEADLINE.map(|lists| Sweep::new(self.notices, lists, &drop_pages, &fork));
                 // SAFETY: zero is a valid counter.
-                (end, Sweep::new(self.notices, WITH_PAGES, &drop_pages, &fork), unsafe {
-                    SharedMemory::zeroed()
-                })
+                (end, sweeps, unsafe { SharedMemory::zeroed() })
             });
-            sweep.advance(|inode| combers.iter().for_each(|combers| self.comb_file(inode, combers)));
-            let are_gone = sweep.is_done() && self.notices.lease_end() == end;
-            self.punctuality.note_pages(sweep.last_files().filter(|_| self.notices.lease_end() == end));
+            for sweep in sweeps.iter_mut() {
+                sweep.advance(|inode| combers.iter().for_each(|combers| self.comb_file(inode, combers)));
+            }
+            let are_gone = sweeps.iter().all(Sweep::is_done) && self.notices.lease_end() == end;
+            let left = [sweeps[0].last_files(), sweeps[1].blocked_files()];
+            if let Some(relief) = self.relief.filter(|_| self.notices.lease_end() == end) {
+                self.punctuality.note_pages(relief.header, left);
+            }
             let is_hiding = self.must_hide_ends() && {
                 let [locks, ends] = hiding.get_or_insert_with(|| {
                     unseen_until.set(now() + WAIT_FOR_UNSEEN);
@@ -225,14 +232,17 @@ impl Watch<'_> {
                     sweep.advance(|_| {});
                     sweep.blocked_files().is_some()
                 };
-                let has_dropped = sweep.blocked_files().inspect(|left| with_pages.set(*left)).is_some();
+                let blocked = sweeps[0].blocked_files().zip(sweeps[1].blocked_files());
+                let has_dropped = blocked.inspect(|left| with_pages.set((*left).into())).is_some();
                 !(has_dropped && is_over(locks) && is_over(ends))
             };
             // A successor that dies may have put some sizes right.
             hiding.take_if(|_| !self.must_hide_ends());
             self.answer_with(are_gone, !is_hiding);
-            let is_at_rest =
-                sweep.is_done() && !is_hiding || !sweep.is_done() && sweep.asleep_for() > Timing::LEASE;
+            let is_at_rest = match sweeps.iter().all(Sweep::is_done) {
+                true => !is_hiding,
+                false => sweeps.iter().all(|sweep| sweep.is_done() || sweep.asleep_for() > Timing::LEASE),
+            };
             pause = if is_at_rest { SILENT_POLL } else { STEP };
         }
     }

@@ -46,7 +46,7 @@ struct Sweeper {
 pub struct Sweep<'a> {
     notices: &'a Notices,
     /// The lists, and how many of their places were in use at the start.
-    lists: [Option<(List, u64)>; 2],
+    lists: [Option<(List, u64)>; 3],
     work: &'a dyn Fn(NodeId, u64) -> bool,
     fork: &'a dyn Fn() -> libc::pid_t,
     progress: Option<SharedMemory<Progress>>,
@@ -56,14 +56,14 @@ pub struct Sweep<'a> {
 }
 
 impl<'a> Sweep<'a> {
-    /// Prepares to do `work` on each inode of up to two `lists` and its place in them, in children that `fork` makes.
+    /// Prepares to do `work` on each inode of up to three `lists` and its place in them, in children that `fork` makes.
     pub fn new(
         notices: &'a Notices,
         lists: &[List],
         work: &'a dyn Fn(NodeId, u64) -> bool,
         fork: &'a dyn Fn() -> libc::pid_t,
     ) -> Self {
-        let lists = [0, 1].map(|index| lists.get(index).map(|list| (*list, notices.places_used(*list))));
+        let lists = [0, 1, 2].map(|index| lists.get(index).map(|list| (*list, notices.places_used(*list))));
         Self {
             notices,
             lists,

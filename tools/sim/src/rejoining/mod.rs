@@ -20,7 +20,7 @@ use allmend_env::sim::{self, Host, Sim};
 use allmend_env::{self as env, reached, sleep};
 use allmend_fs::{Config, Fs, Plan};
 use allmend_fuse::tables::Tables;
-use allmend_fuse::{Features, Holder, Jobs, Loss, Member, Precautions};
+use allmend_fuse::{Features, Holder, Jobs, Loss, Mappings, Member, Precautions};
 use allmend_iscsi::{Disk, Options};
 use allmend_kernel_model::wire::InHeader;
 use allmend_kernel_model::{Kernel, Release, Settings};
@@ -52,7 +52,7 @@ struct Seat {
     /// Where its kernel and its jobs do.
     programs: Host,
     kernel: Rc<Kernel>,
-    release: Release,
+    mappings: Mappings,
     memory: &'static [AtomicU64],
     precautions: Precautions,
     features: Cell<Option<Features>>,
@@ -125,7 +125,7 @@ impl Seat {
             host,
             programs,
             kernel,
-            release,
+            mappings: pick(&[Mappings::ReadOnly, Mappings::Writable]),
             memory,
             precautions,
             features,
@@ -164,8 +164,12 @@ impl Seat {
             .ok()?;
         device.resend();
         let mount = Mount::new(0, self.host);
-        let machine =
-            Machine::new(Default::default(), &mount, &fs, (self.programs, self.kernel.clone(), self.release));
+        let machine = Machine::new(
+            Default::default(),
+            &mount,
+            &fs,
+            (self.programs, self.kernel.clone(), self.mappings),
+        );
         let (adapter, features) = machine.adapt(&fs, earlier);
         self.features.set(Some(features));
         let held = Vec::from_iter(std::iter::from_fn(|| device.try_read()));

@@ -2,7 +2,7 @@
 
 mod callers;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::Ipv4Addr;
 use std::ops::Range;
@@ -17,7 +17,7 @@ use allmend_fuse::{
     Walk, Walker,
 };
 use allmend_kernel_model::wire::{EntryOut, InvalInodeOut, OutHeader, ROOT, notify};
-use allmend_kernel_model::{Device, Kernel, Process, Release};
+use allmend_kernel_model::{Device, Kernel, Process};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
@@ -32,7 +32,8 @@ use crate::mount::Mount;
 pub struct Machine {
     pub(super) mount: Rc<Mount>,
     pub(super) kernel: Rc<Kernel>,
-    pub(super) release: Release,
+    mappings: Mappings,
+    pub(super) has_writable_mappings: Cell<bool>,
     /// Where the kernel and the programs run. It has the node's clock, and none of its faults.
     pub(super) host: Host,
     device: Device,
@@ -56,10 +57,11 @@ impl Machine {
             Ipv4Addr::from_bits(0x0a03_0000 + mount.number as u32).into(),
         );
         host.copy_clock(mount.host);
-        let settings = farm.scenario.workload.as_ref().expect("there are programs").draw_kernel();
-        tracing::info!("mount {} has a kernel with {settings:?}", mount.number);
-        let (release, kernel) = (settings.release, Kernel::mount(host, settings));
-        let machine = Self::new(Rc::downgrade(farm), mount, fs, (host, kernel, release));
+        let workload = farm.scenario.workload.as_ref().expect("there are programs");
+        let (settings, mappings) = (workload.draw_kernel(), workload.draw_mappings());
+        tracing::info!("mount {} has a kernel with {settings:?}, and mappings {mappings:?}", mount.number);
+        let kernel = Kernel::mount(host, settings);
+        let machine = Self::new(Rc::downgrade(farm), mount, fs, (host, kernel, mappings));
         let device = machine.device.clone();
         env::at_process_exit(move || device.abort());
         machine.serve(machine.adapt(fs, None).0);
@@ -71,13 +73,14 @@ impl Machine {
         farm: Weak<Farm>,
         mount: &Rc<Mount>,
         fs: &Fs,
-        (host, kernel, release): (Host, Rc<Kernel>, Release),
+        (host, kernel, mappings): (Host, Rc<Kernel>, Mappings),
     ) -> Rc<Self> {
         Rc::new(Self {
             mount: mount.clone(),
             device: kernel.device(),
             kernel,
-            release,
+            mappings,
+            has_writable_mappings: Cell::new(false),
             host,
             farm,
             adapter: OnceCell::new(),
@@ -93,9 +96,10 @@ impl Machine {
     pub fn adapt(self: &Rc<Self>, fs: &Rc<Fs>, earlier: Option<Features>) -> (Rc<Adapter>, Features) {
         let features = earlier.unwrap_or_else(|| {
             let init = self.device.try_read().expect("the kernel starts the connection");
-            let terms = Terms { oldest_kernel: false, mappings: Mappings::AsOffered };
+            let terms = Terms { oldest_kernel: false, mappings: self.mappings };
             allmend_fuse::handshake(&**self, &init, terms).expect("the kernel is new enough")
         });
+        self.has_writable_mappings.set(features.maps_direct_files);
         let adapter = Adapter::new(fs.clone(), self.clone(), features);
         self.adapter.get_or_init(|| Rc::downgrade(&adapter));
         (adapter, features)
@@ -444,7 +448,7 @@ impl allmend_fuse::Watchdog for Machine {
         true
     }
 
-    fn post_pages(&self, _inode: NodeId, _may_be_dirtied: bool) -> Option<Posted> {
+    fn post_pages(&self, _inode: NodeId, _kind: allmend_fuse::PageKind) -> Option<Posted> {
         None
     }
 

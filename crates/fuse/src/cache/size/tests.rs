@@ -48,6 +48,7 @@ fn play_on_kernel(drops_after_write_back: bool, scene: impl AsyncFnOnce(&Slow, &
             asks_for_handles: false,
             expires_dentries: true,
             maps_direct_files: true,
+            caches_reads: false,
             drops_after_write_back,
             copies_raise_size: false,
             rereads_from_start: false,

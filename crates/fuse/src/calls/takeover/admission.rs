@@ -14,7 +14,9 @@ use rustix::io::Errno;
 use super::begun::Mark;
 use super::{Phase, Succession};
 use crate::calls::{Adapter, Answer};
-use crate::protocol::abi::{CopyIn, Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE};
+use crate::protocol::abi::{
+    CopyIn, GETATTR_HANDLE, GetattrIn, Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE,
+};
 use crate::protocol::reply::Reply;
 use crate::protocol::request::Request;
 use crate::tables::Note;
@@ -87,6 +89,11 @@ fn handle_of(opcode: Opcode, request: &Request) -> Option<u64> {
     use Opcode::*;
     if opcode == Copy {
         return request.peek().ok().map(|copy: CopyIn| copy.to_handle);
+    }
+    if opcode == Getattr {
+        // A cached read may send nothing else.
+        let asked: GetattrIn = request.peek().ok()?;
+        return (asked.flags & GETATTR_HANDLE != 0).then_some(asked.handle);
     }
     let is_first =
         matches!(opcode, Read | Write | Flush | Fsync | Fallocate | Lseek | Getlk | Setlk | Setlkw)

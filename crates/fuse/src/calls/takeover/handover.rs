@@ -152,7 +152,8 @@ impl Adapter {
         let Some(bequest) = self.fs.bequeath_within(end - now(), handles).await? else { return Ok(false) };
         tables.write_note(Note::Bequest, &serde_json::to_vec(&bequest).expect("it has no map"));
         failpoint("fuse.handover.bequeathed").await;
-        for inode in self.cache.inodes.borrow().all().iter().filter(|it| !it.file.may_lack_write_backs()) {
+        let has_none = |it: &&Rc<Inode>| !it.file.may_lack_write_backs() && !it.reading.has_old_pages();
+        for inode in self.cache.inodes.borrow().all().iter().filter(has_none) {
             inode.record.inspect(|record| record.set_pages(None));
         }
         succession.note_dropped_writes(&self.fs);

@@ -42,6 +42,8 @@ const LOWERING_MAX: Duration = Duration::from_secs(2);
 
 const STALE: &str = "may have loaded old bytes from a mapping";
 
+const DROPPING_POLL: Duration = Duration::from_millis(5);
+
 const REOPENING_PAUSE: Duration = Duration::from_millis(200);
 
 /// Whether a file that could not be opened for this `error` may yet be.
@@ -155,8 +157,13 @@ impl Adapter {
         verdict: &mut Verdict,
     ) -> Result<(), String> {
         let (header, tainted) = (succession.tables.header, verdict.tainted.clone());
-        let late = (header.get(Field::PagesWentInTime) != 0).then(|| header.late_inodes());
-        let went_in_time = |id: NodeId| late.as_ref().is_some_and(|late| !late.contains(&id.0));
+        let went_in_time = async |id: NodeId| {
+            let is_known = || header.get(Field::PagesWentInTime) != 0;
+            while !is_known() && allmend_env::now().as_nanos() < header.get(Field::PagesDueAt) {
+                sleep(DROPPING_POLL).await;
+            }
+            is_known() && !header.late_inodes().contains(&id.0)
+        };
         let reopen = async |(id, descriptors): (&NodeId, &Vec<Descriptor>)| {
             let inode = self.inode(*id).expect("the kernel has it open");
             let pages = inode.record.filter(|record| record.may_have_pages());
@@ -166,10 +173,12 @@ impl Adapter {
             let loss = match () {
                 () if may_be_dirty => Ok(Some(LOST_STORES)),
                 () if tainted.contains(id) => Ok(Some("may have loaded a write that was not durable")),
-                () => self.reopen(&inode, descriptors).await.map(|attr| {
-                    let has_changed = pages.zip(attr).is_some_and(|(pages, attr)| !pages.pages_match(&attr));
-                    (has_changed && !went_in_time(*id)).then_some(STALE)
-                }),
+                () => match self.reopen(&inode, descriptors).await {
+                    Ok(attr) if pages.zip(attr).is_some_and(|(pages, attr)| !pages.pages_match(&attr)) => {
+                        Ok((!went_in_time(*id).await).then_some(STALE))
+                    }
+                    reopened => reopened.map(|_| None),
+                },
             };
             (*id, pages.is_some(), loss)
         };
@@ -179,13 +188,13 @@ impl Adapter {
             let loss = match loss {
                 Ok(None) => continue,
                 Ok(loss) => loss,
-                Err(error) if may_pass(&error) && (!had_pages || went_in_time(id)) => {
+                Err(error) if may_pass(&error) && (!had_pages || went_in_time(id).await) => {
                     tracing::warn!("calls on an open file fail until it can be opened again: {error}");
                     spawn(self.this.upgrade().expect("it is in use").reopen_later(id));
                     continue;
                 }
                 // It has been freed, or is damaged. Each call on it fails, which is no silent loss.
-                Err(_) => (had_pages && !went_in_time(id)).then_some(STALE),
+                Err(_) => (had_pages && !went_in_time(id).await).then_some(STALE),
             };
             verdict.lose_inode(id, &open[&id], loss);
         }
@@ -260,7 +269,9 @@ impl Adapter {
     /// Drops the pages of `inode`, and returns whether it is an open file. That is then no smaller than it should be.
     async fn renew(&self, inode: &Rc<Inode>) -> bool {
         self.cache.drop_pages(&inode.file, WHOLE_FILE, |other| other.id == inode.id).await;
-        inode.record.inspect(|record| record.set_pages(None));
+        if inode.opens.get() > 0 || !inode.reading.has_old_pages() {
+            inode.record.inspect(|record| record.set_pages(None));
+        }
         let is_open = inode.opens.get() > 0 && !inode.file.id.is_directory();
         if is_open {
             self.renew_attributes(inode).await;

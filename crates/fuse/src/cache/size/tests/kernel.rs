@@ -357,14 +357,14 @@ impl Callers for Slow {
 
 impl Watchdog for Slow {
     fn post_gate(&self, dir: NodeId) -> Option<Posted> {
-        self.post_pages(dir, false)
+        self.post_pages(dir, crate::PageKind::Clean)
     }
 
     fn keep_callers(&self, _until: allmend_env::Instant) -> bool {
         true
     }
 
-    fn post_pages(&self, _inode: NodeId, _may_be_dirtied: bool) -> Option<Posted> {
+    fn post_pages(&self, _inode: NodeId, _kind: crate::PageKind) -> Option<Posted> {
         None
     }
 
