@@ -1,4 +1,6 @@
 //! References to pages of the node's own mount. A `splice` from a file puts the cached page itself in a pipe.
+//!
+//! Some kernels copy the page if the descriptor bypasses the page cache (`fuse_splice_read`), so these are [`OPEN_FOR_PAGES`].
 
 #![allow(unsafe_code)]
 
@@ -7,16 +9,18 @@ use std::ops::Range;
 use std::os::fd::{AsRawFd, FromRawFd, OwnedFd};
 use std::sync::{LazyLock, Mutex};
 
-use allmend_fuse::{HELD_PAGES_MAX, HeldPages};
+use allmend_fuse::{HELD_PAGES_MAX, HeldPages, OPEN_FOR_PAGES};
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, Mode, OFlags};
 use rustix::io::Errno;
 use rustix::param::page_size;
 use rustix::pipe::{PipeFlags, SpliceFlags, fcntl_setpipe_size, pipe_with, splice, tee};
 
+use super::own_calls::reopen;
+
 /// A group of fanotify, for [`unheard`]. A node that may not have one has no read gate either.
 pub static GROUP: LazyLock<Option<OwnedFd>> =
-    LazyLock::new(|| crate::fanotify::new_group(libc::FAN_CLASS_NOTIF).ok());
+    LazyLock::new(|| crate::fanotify::new_group_opening(libc::FAN_CLASS_NOTIF, OPEN_FOR_PAGES).ok());
 
 /// The pipe through which the others are read. It is made before the first of them, so that no read lacks a descriptor.
 static VIEW: Mutex<Option<Pipe>> = Mutex::new(None);
@@ -42,10 +46,8 @@ impl Pipe {
 
     /// Takes these parts of `pages` from `file`, and gives the number of bytes of each. It uses no other descriptor of
     /// its thread but [`GROUP`].
-    pub fn take(&mut self, file: OwnedFd, pages: &[Range<u64>]) -> Option<Vec<usize>> {
-        let (path, how) =
-            (format!("/proc/self/fd/{}", self.entry.as_raw_fd()), OFlags::NONBLOCK | OFlags::CLOEXEC);
-        let entry = rustix::fs::open(path, how | OFlags::WRONLY, Mode::empty()).ok()?;
+    pub fn take(&mut self, file: &OwnedFd, pages: &[Range<u64>]) -> Option<Vec<usize>> {
+        let (entry, file) = (reopen(&self.entry, OFlags::WRONLY)?, reopen(file, OPEN_FOR_PAGES)?);
         let file = unheard(&file).unwrap_or(file);
         rustix::fs::fadvise(&file, 0, None, Advice::Random).ok()?;
         let take = |page: &Range<u64>| {

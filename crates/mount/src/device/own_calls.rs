@@ -257,7 +257,7 @@ impl OwnCalls {
                 return None;
             }
             // The file and the pipe are opened anew through `/proc/self`, which shows the table of the process.
-            let take = |_: &OwnedFd| lengths.replace(pipe.take(open_to_read(&file)?, &parts)?).map(drop);
+            let take = |_: &OwnedFd| lengths.replace(pipe.take(&file, &parts)?).map(drop);
             shared.call_apart(GROUP.as_ref().unwrap_or(&file), take);
             Some((pipe, lengths?))
         };
@@ -450,8 +450,12 @@ fn rights_in(seen: Statx) -> Rights {
 }
 
 fn open_to_read(place: &OwnedFd) -> Option<OwnedFd> {
+    reopen(place, OFlags::RDONLY)
+}
+
+pub(super) fn reopen(place: &OwnedFd, how: OFlags) -> Option<OwnedFd> {
     let path = format!("/proc/self/fd/{}", place.as_raw_fd());
-    rustix::fs::open(path, OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
+    rustix::fs::open(path, how | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()).ok()
 }
 
 fn syncfs(root: &OwnedFd) -> Option<()> {

@@ -15,11 +15,19 @@ use crate::cache::inodes::Inode;
 use crate::calls::xattrs::{last_acl, sized};
 use crate::calls::{Adapter, Answer, errno};
 use crate::kernel::inode_named;
-use crate::protocol::abi::{Attr, Opcode, OpenOut, XattrIn, opened};
+use crate::protocol::abi::{Attr, Opcode, OpenIn, OpenOut, XattrIn, opened};
 use crate::protocol::reply::{Reply, Timeout};
 use crate::protocol::request::Request;
 
 const HAND_OVER_POLL: Duration = Duration::from_millis(10);
+
+/// A flush would wait for the file's write-backs, and on older kernels for its lock (`fuse_flush`).
+const OWN_FILE: u32 = opened::KEEP_CACHE | opened::NO_FLUSH;
+
+/// No handle has this descriptor's number, so its release closes nothing.
+fn opened_as(flags: u32) -> Reply {
+    Reply::small(OpenOut { flags, ..Default::default() })
+}
 
 /// No program sees this reply, so it can allow for a link that the kernel is about to take off.
 fn to_ourselves(inode: &Inode, mut attributes: Attr, timeout: Timeout) -> Reply {
@@ -30,12 +38,9 @@ fn to_ourselves(inode: &Inode, mut attributes: Attr, timeout: Timeout) -> Reply 
 /// The reply to those of a node's own requests that are the same for any inode, even one that it has disowned. The read gate
 /// opens the file of each read that it lets through. If it could not, that read would get `EPERM`.
 pub fn reply_for_any_inode(opcode: Opcode) -> Option<Reply> {
-    // No handle has this number, so its release closes nothing.
-    let open = |flags| Some(Reply::small(OpenOut { flags, ..Default::default() }));
     match opcode {
-        Opcode::Opendir => open(opened::KEEP_CACHE),
-        // Its close would wait for the file's write-backs, and on older kernels for its lock (`fuse_flush`).
-        Opcode::Open => open(opened::KEEP_CACHE | opened::DIRECT_IO | opened::NO_FLUSH),
+        Opcode::Opendir => Some(opened_as(opened::KEEP_CACHE)),
+        Opcode::Open => Some(opened_as(OWN_FILE | opened::DIRECT_IO)),
         // Not a `READ`: an empty answer would fill a page with zeros.
         Opcode::Flush | Opcode::Syncfs => Some(Reply::Empty),
         _ => None,
@@ -44,7 +49,9 @@ pub fn reply_for_any_inode(opcode: Opcode) -> Option<Reply> {
 
 impl Adapter {
     pub(in crate::calls) async fn own_call(&self, opcode: Opcode, request: &mut Request) -> Answer {
-        if let Some(reply) = reply_for_any_inode(opcode) {
+        if opcode == Opcode::Open && request.peek::<OpenIn>()?.flags & crate::OPEN_FOR_PAGES.bits() != 0 {
+            return Ok(opened_as(OWN_FILE));
+        } else if let Some(reply) = reply_for_any_inode(opcode) {
             return Ok(reply);
         }
         let (thread, inode) = (request.header.thread, &self.inode(request.inode())?);
