@@ -253,7 +253,7 @@ pub type FileBytes = (u64, Range<u64>);
 pub enum Copies {
     /// If it has a file open for direct reads, they may go to any of its mappings.
     Possible,
-    /// It must also use AIO or a ring, and the machine must count a pinned page. Not every file system has its pins counted.
+    /// It must also use AIO or a ring. If those files are all on block devices, the machine must count a pinned page too.
     Likely,
 }
 
