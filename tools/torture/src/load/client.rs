@@ -264,12 +264,6 @@ impl Client {
         self.held_as(path, OFlags::RDWR)
     }
 
-    /// A held descriptor for reading `path`, which one `way` in four may also write. A file system may cache
-    /// for one kind of descriptor and not for the other.
-    pub fn held_reader(&mut self, path: &str, way: u32) -> Step<Arc<File>> {
-        self.held_as(path, if way % 16 < 4 { OFlags::RDWR } else { OFlags::RDONLY })
-    }
-
     pub fn held_as(&mut self, path: &str, access: OFlags) -> Step<Arc<File>> {
         if let Some((.., file)) = self.held.iter().find(|held| held.0 == path && held.1 == access) {
             return Ok(file.clone());

@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use rustix::fs::{AtFlags, Mode, OFlags, Stat, Timespec, Timestamps};
 use rustix::io::Errno;
 
-use crate::history::Answer;
+use crate::history::{Answer, Via};
 use crate::pattern::{Pattern, WORD_BYTES};
 
 /// The longest write that is promised to be atomic from a buffer that is not aligned.
@@ -48,6 +48,17 @@ pub fn absent_as_none<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 pub fn open_at(dir: &File, path: &str, flags: OFlags) -> io::Result<File> {
     Ok(rustix::fs::openat(dir, path, flags | OFlags::CLOEXEC, Mode::RUSR | Mode::WUSR)?.into())
+}
+
+/// How this `way` opens a file to read it, anew or to hold it. Half of all ways may use the page cache.
+pub fn reader_for(way: u32, is_held: bool) -> (OFlags, Via) {
+    match (way / 4 % 4, is_held) {
+        (0, true) => (OFlags::RDWR, Via::Descriptor),
+        (1, true) => (OFlags::DIRECT, Via::Descriptor),
+        (_, true) => (OFlags::RDONLY, Via::CachedDescriptor),
+        (1 | 2, false) => (OFlags::DIRECT, Via::Open),
+        (_, false) => (OFlags::RDONLY, Via::CachedOpen),
+    }
 }
 
 pub fn stat_at(dir: &File, path: &str) -> io::Result<Stat> {
