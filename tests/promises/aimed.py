@@ -42,6 +42,7 @@ class Confirmed(InTurn):
     """A write or a store is confirmed by other means than its own `fsync` or `close`, and at once its node dies with the disk.
 
     The node is busy, or the disk is stopped: then a call that does not wait returns before the periodic commit can hide that."""
+    stores = "must"
     loads, PROMISES = "frames", dict(syncfs="D7 D11", sync="D7 D11", directory="D7", unlock="D12")
     CASES = [("syncfs", False, "stopped"), ("unlock", True, "busy"), ("sync", False, "stopped"), ("directory", True, "busy"), ("syncfs", True, "stopped"), ("syncfs", True, "busy"), ("unlock", True, "stopped")]
 
@@ -123,6 +124,7 @@ class CutAppends(InTurn):
 
 class Databases(Scene):
     """The usual faults, beside a job on each node that inserts into one SQLite database in WAL mode. The jobs outlive their nodes."""
+    stores = "must"
     loads = "frames"
 
     def connect(self): return contextlib.closing(sqlite3.connect(f"{self.run.nodes[0].path}/rows.db", timeout=30, isolation_level=None))
@@ -246,6 +248,7 @@ class WrongDisk(Aside):
 
 class Large(Model):
     """Faults that end no mount, beside programs that know every byte of a large file: see `large.py`."""
+    stores = None
     FILES = 3
 
     def prepare(self):

@@ -19,6 +19,7 @@ now, between, wait_for = time.monotonic, random.uniform, scenes.wait_for
 NODE_FAULTS = ["kill", "restart", "pause", "long-pause", "power-cut", "cut", "long-cut", "pair-cut", "disk-cut"]
 FAULTS = NODE_FAULTS + ["pause", "kill", "two", "disk-crash", "disk-stall", "failover"]
 BYTES, SIZES = ["read", "sendfile", "splice", "mmap"], ["seek", "fstat"]
+STORING_LOADS, STORING_WAYS = {"maps", "direct", "submitted"}, ("store", "direct read", "aio", "io_uring")
 SCENES = scenes.SCENES | aimed.SCENES | lasting.SCENES | keeping.SCENES | edges.SCENES
 
 
@@ -46,8 +47,17 @@ def plan(n):
         handles=[(i, 0, "minter") for i in (0, 1)] + [(i, 0, "bearer") for i in every], chattr=[(0, 0, "protector")] + [(i, 0, "meddler") for i in every],
         fillers=[(i, 7070, "filler", i, k) for i in every for k in range(2)] + [(i, 7071, "settler") for i in (0, 1)], thin=[(i, 7070, "filler", i, 0) for i in every],
         streams=[(0, 7080, "streamer"), (0, 7081, "viewer", "read"), (1, 7081, "viewer", "read"), (2, 7082, "viewer", "read", "copy")],
-        whole=[(i, 0, "overwriter") for i in (0, 0, 1, 2)] + [(i, 0, "onlooker") for i in (0, 3)] + [(0, 0, "backdater")]
+        whole=[(i, 0, "overwriter") for i in (0, 0, 1, 2)] + [(i, 0, "onlooker", way) for i in (0, 3) for way in ("direct", "read")] + [(0, 0, "backdater")]
               + [(i, 0, "cell_reader", "written", *BYTES, "fresh") for i in (1, 2)])
+
+
+def without_stores(job): return [*job[:-1], "pwrite"] if job[0] == "cell_writer" and job[-1] in STORING_WAYS else job
+
+
+def mapping_modes():
+    """Which nodes have `--writable-mappings`, in one round after another."""
+    if SCENE.stores == "must": return ["all"]
+    return ["all", "none", "even"] if SCENE.stores or STORING_LOADS & set(opts.jobs) else ["none"]
 
 
 def sh(*command, ok=True, **kw):
@@ -73,6 +83,7 @@ class Node:
         os.makedirs(self.path, exist_ok=True)
 
     name = property(lambda self: f"{self.i}-{self.epoch}")
+    takes_stores = property(lambda self: self.run.mode == "all" or self.run.mode == "even" and self.i % 2 == 0)
     def alive(self): return opts.local or self.process.poll() is None
 
     def children(self):
@@ -81,7 +92,8 @@ class Node:
         except OSError: return []
 
     def send(self, signal_): self.process.send_signal(signal_)
-    def start(self): return self.run.spawn(f"node{self.i}", *spaces[self.i], self.run.scene.program(self), "mount", URL, self.path, "--name", f"node{self.i}", *self.run.scene.options(self), *opts.mount_with)
+    def start(self): return self.run.spawn(f"node{self.i}", *spaces[self.i], self.run.scene.program(self), "mount", URL, self.path, "--name", f"node{self.i}", *self.run.scene.options(self), *opts.mount_with,
+                                           env=os.environ | {"ALLMEND_WRITABLE_MAPPINGS": str(self.takes_stores)})
 
     def watch(self, process, name):
         def wait():
@@ -117,7 +129,8 @@ class Node:
 
 
 class Run:
-    def __init__(self, directory):
+    def __init__(self, directory, mode):
+        self.mode = mode
         self.dir, self.lock, self.processes, self.clients, self.loaded, self.began = directory, threading.Lock(), [], {}, False, now()
         os.makedirs(f"{directory}/calls")
         self.events, self.nodes = open(f"{directory}/events", "w", buffering=1), [Node(self, i) for i in range(opts.nodes)]
@@ -154,6 +167,7 @@ class Run:
         return process
 
     def client(self, node, uid, *job):
+        job = job if node.takes_stores else without_stores(job)
         record = f"{self.dir}/calls/{job[0]}.{node.name}.{time.monotonic_ns()}"  # A pid can come round again within a round.
         process = self.spawn("clients", sys.executable, "-BS", f"{HERE}/jobs.py", json.dumps([record, node.root, uid, self.began, opts.pace, SCENE.rejoins, job]), pass_fds=[node.root], start_new_session=SCENE.rejoins)
         process.record, process.mount, process.killed, process.where, process.born = record, node.name, None, None, time.time()
@@ -298,17 +312,20 @@ if __name__ == "__main__":
                                       ("mount-with", [], items, "more options for every node, as in --mount-with=--birth-times")]:
         parser.add_argument(f"--{name}", default=default, type=kind, help=text)
     parser.add_argument("--judge", action="store_true"), parser.add_argument("--keep-disk", action="store_true"), parser.add_argument("--scene", choices=SCENES)
+    parser.add_argument("--writable-mappings", choices=["all", "none", "even"], help="the nodes that get it. If anything stores, the rounds take these in turn")
     opts = parser.parse_args()
     SCENE = SCENES.get(opts.scene, scenes.Scene)
     opts.jobs = opts.jobs or items(SCENE.loads or "") or [load for load in plan(4) if load not in ("fillers", "whole", "submitted", "rights", "thin", "streams", "claims", "convoys", "series", "handles", "chattr")]
+    modes = [opts.writable_mappings] if opts.writable_mappings else mapping_modes()
+    if SCENE.stores == "must" and modes != ["all"]: parser.error("that scene needs writable mappings on all nodes")
     if opts.local: opts.faults = []
     elif not opts.judge and not os.environ.get("CHECK_UNSHARED"): os.execvpe("unshare", ["unshare", "--net", "--mount", sys.executable, *sys.argv], os.environ | {"CHECK_UNSHARED": "1"})
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
     try:
         spaces = opts.local or opts.judge or network()
         for number in range(0 if opts.judge else opts.rounds):
-            random.seed(seed := opts.seed + number), print(f"round with seed {seed}, load average {os.getloadavg()[0]:.0f}", flush=True)
-            run = Run(f"{opts.dir}/{seed}")
+            random.seed(seed := opts.seed + number), print(f"round with seed {seed}, writable mappings: {(mode := modes[number % len(modes)])}, load average {os.getloadavg()[0]:.0f}", flush=True)
+            run = Run(f"{opts.dir}/{seed}", mode)
             try: run.play()
             except judge.Broken as why: run.event("broken", why=str(why))
             except scenes.NotSet as why: run.event("not set", why=str(why)), run.event("fault", kind="kill", mounts=[n.name for n in run.nodes], fatal=True, start=now())

@@ -244,14 +244,24 @@ def frames(calls):
         else: note("B2 B3 A2", state in ("absent", "empty", "whole") or state == "part" and c.mount not in struck, f"frames: an unfinished one is {state}", c)
 
 
+def parts_of(reads, torn):
+    """Each write that shows in each read of 1 MiB, or 0 for what is absent. A cached read beside a write may mix them, but none may be stale."""
+    is_short = lambda r: sum(n for _, n in r.val) < 1 << 20 and not (r.last and r.val)
+    is_torn = lambda r: r.val and r.val[0][1] < 1 << 20 and any(tag in torn for tag, _ in r.val)
+    return [(r, tag) for r in reads if not is_torn(r) for tag in {tag for tag, _ in r.val + [[0, 0]] * is_short(r)}]
+
+
 def whole(calls):
-    """Every write covers the file. Only one that a crash has cut short may show in part, and then by sectors."""
+    """Every write covers the file. Only one that a crash has cut short may show in part to a direct read, and then by sectors."""
     writes, reads = [c for c in calls if c.op == "pwrite"], [c for c in calls if c.op == "direct" and not c.err and c.val]
     torn = {w.arg[0] for w in writes if w.firm == NEVER and w.t1 > safe.get(w.mount, NEVER)}
     for r in reads:
         if len(r.val) > 1 and any(tag in torn for tag, _ in r.val): note("A3", all(n % 512 == 0 for _, n in r.val), "whole: a crash tore a sector", r)
         else: note("C12", len(r.val) == 1 and r.val[0][1] == 1 << 20, "whole: a part of a write shows", r)
     register(writes, [(r, r.val[0][0]) for r in reads if len(r.val) == 1], None, lambda r: "B9 C2", "whole")
+    cached = [c for c in calls if c.op == "read" and not c.err]
+    for r in cached: note("B3 A2", all(tag for tag, _ in r.val), "whole: zeros that nobody wrote", r)
+    register(writes, parts_of(cached, torn), 0, lambda r: "B9 C2", "whole")
 
 
 def stream(calls):
@@ -260,7 +270,7 @@ def stream(calls):
     torn, is_whole = {w.arg[0] for w in writes if w.firm == NEVER}, lambda r: not r.val or r.val[0][1] == 1 << 20
     for r in (r for r in reads if not r.last):
         note("C11", is_whole(r) or any(tag in torn for tag, _ in r.val) or any(w.t0 < r.t1 and r.t0 < w.end for w in writes), f"streams: a part of a write shows, by {r.op}", r)
-    register(writes, [(r, r.val[0][0] if r.val else 0) for r in reads if is_whole(r)], 0, lambda r: "B9 " + ("C2" if r.op == "read" else "C4"), "streams")
+    register(writes, parts_of(reads, torn), 0, lambda r: "B9 " + ("C2" if r.op == "read" else "C4"), "streams")
 
 
 def stuffing(calls, space):

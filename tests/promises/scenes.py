@@ -27,6 +27,7 @@ class Scene:
     """The round without a script: faults at random."""
     size, journal_size, loads, disk_options, mount_options = "1T", "16M", None, [], []
     rejoins = is_limited = False  # Whether mounts outlive their nodes, and whether `full` has a quota.
+    stores = None  # Whether its script stores to mappings: "must", or "may" if it does without on a node that refuses them.
     faults_after_mkfs = []  # Those for which `mkfs` would refuse the disk.
     also = {}  # For a promise that the judge checks in any round, the promise that it stands for in this scene.
     ABOUT = 0.1  # A time that is promised as "about" so many tenths of a second must stay below the next.
@@ -405,6 +406,7 @@ class FinePrint(Scene):
 
 class Refused(Scene):
     """The disk refuses every write under a file, and no spare can take so many. Whoever asks must be told."""
+    stores = "must"
     loads, turn = "frames,names", 0
 
     def step(self):
@@ -563,6 +565,7 @@ class Upkeep(Scene):
 
 class Model(Scene):
     """The usual faults, and crashes of all nodes and the disk, beside programs that know every byte of their files: see `model.py`."""
+    stores = "may"
     loads, FILES = "frames", 16
 
     def prepare(self):
@@ -592,6 +595,7 @@ class Model(Scene):
 
 class Twin(Model):
     """The same faults, beside programs that compare every answer with that of the file system under /var/tmp: see `twin.py`."""
+    stores = None
     FILES = 6
 
     def prepare(self):
