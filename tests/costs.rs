@@ -155,7 +155,7 @@ fn a_node_s_memory_stays_near_its_cache_size_while_ten_times_that_is_read() {
 
 /// Its figures depend on the machine and the build.
 #[test]
-#[ignore = "a measurement: cargo test --release --test system costs:: -- --ignored --nocapture"]
+#[ignore = "a measurement: cargo test --release --features faults --test system costs:: -- --ignored --nocapture"]
 fn sixty_four_nodes_are_up_in_ten_seconds_and_then_take_next_to_nothing() {
     const NODES: usize = 64;
     const IDLE: Duration = Duration::from_secs(10);

@@ -86,3 +86,10 @@ fn a_line_of_the_units_file_that_would_do_nothing_is_named() {
     }
     check(&format!("\u{feff}ALLMEND_VOLUME={ID}")).expect_refusal("byte-order mark");
 }
+
+#[test]
+fn a_build_with_planted_bugs_says_so_in_its_version() {
+    let output = std::process::Command::new(env!("CARGO_BIN_EXE_allmend")).arg("--version").output().unwrap();
+    let version = String::from_utf8(output.stdout).unwrap();
+    assert!(version.contains("planted bugs"), "{version}");
+}

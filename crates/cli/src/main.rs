@@ -44,9 +44,22 @@ Examples:
   allmend mount iscsi://san1:3260 /mnt/farm     # on every node
   allmend top iscsi://san1:3260                 # from anywhere";
 
+fn version() -> &'static str {
+    match allmend_env::HAS_FAULTS {
+        true => concat!(env!("CARGO_PKG_VERSION"), " (a test build, with failpoints and planted bugs)"),
+        false => env!("CARGO_PKG_VERSION"),
+    }
+}
+
+// Only a build with debug assertions is meant for tests.
+const _: () = assert!(
+    !allmend_env::HAS_FAULTS || cfg!(any(debug_assertions, feature = "faults")),
+    "this release would contain the tests' planted bugs: build it without --workspace, or ask for them with --features allmend/faults"
+);
+
 /// A cluster file system for peers that share one disk.
 #[derive(Parser)]
-#[command(name = "allmend", version, after_help = EXAMPLES)]
+#[command(name = "allmend", version = version(), after_help = EXAMPLES)]
 struct Cli {
     #[command(subcommand)]
     command: Command,

@@ -3,6 +3,9 @@
 #[cfg(feature = "faults")]
 pub(crate) mod table;
 
+/// Whether this build has the hooks. Cargo turns them on in `allmend` whenever it builds the whole workspace.
+pub const HAS_FAULTS: bool = cfg!(feature = "faults");
+
 /// A step at which a test may kill, stop or delay this node. Does not yield unless a test asks.
 #[inline]
 pub async fn failpoint(name: &'static str) {
