@@ -94,6 +94,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [where-the-kernel-does-not-ask](decisions/where-the-kernel-does-not-ask.md): each such case, and what the node does about it.
 - [single-user-mounts](decisions/single-user-mounts.md): a node that cannot see every caller serves only its own user.
 - [mapped-pages](decisions/mapped-pages.md): a dirty page is a write; and an `i_size` that can be raised but not lowered.
+- [writable-mappings](decisions/writable-mappings.md): an option, so that by default the kernel holds no dirty page; and how the checkers judge cached reads.
 - [witnesses-of-dropped-pages](decisions/witnesses-of-dropped-pages.md): a copy into a dropped page fails the next confirmation.
 - [mappers](decisions/mappers.md): reads of a file that is mapped for writing go to its node, so that pinned pages stay.
 - [appends-in-pieces](decisions/appends-in-pieces.md): a cut write is written ahead from private memory, or else waits or ends short.
