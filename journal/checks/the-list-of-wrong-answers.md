@@ -18,12 +18,12 @@ shows that only a change to Linux, Ganesha or Samba, or a power switch, can help
 
 | Line | Bug | End | How, and the test |
 |--:|---|---|---|
-| 16 | [read-into-a-mapping-was-lost](../bugs/read-into-a-mapping-was-lost.md) | open | |
-| 17 | [stores-zeroed-a-synced-write](../bugs/stores-zeroed-a-synced-write.md) | open | |
-| 48 | [syncfs-makes-nothing-durable](../bugs/syncfs-makes-nothing-durable.md) | open | |
-| 93 | [a-store-past-the-end-entered-the-file](../bugs/a-store-past-the-end-entered-the-file.md) | open | |
-| 114 | [a-futex-was-woken-on-one-node-only](../bugs/a-futex-was-woken-on-one-node-only.md) | open | |
-| 138 | [a-script-outlived-its-steps-loss](../bugs/a-script-outlived-its-steps-loss.md) | open | |
+| 16 | [read-into-a-mapping-was-lost](../bugs/read-into-a-mapping-was-lost.md) | refused | Only [`--writable-mappings`](../decisions/writable-mappings.md) allows a dirty page: `coherence::mapping_modes`. With it, Debian's kernels now report the loss too: `exactness::pins`. |
+| 17 | [stores-zeroed-a-synced-write](../bugs/stores-zeroed-a-synced-write.md) | refused | It takes a store, so the same refusal and test. |
+| 48 | [syncfs-makes-nothing-durable](../bugs/syncfs-makes-nothing-durable.md) | refused | It takes a store, so the same refusal and test. |
+| 93 | [a-store-past-the-end-entered-the-file](../bugs/a-store-past-the-end-entered-the-file.md) | refused | It takes a store, so the same refusal and test. |
+| 114 | [a-futex-was-woken-on-one-node-only](../bugs/a-futex-was-woken-on-one-node-only.md) | refused | It takes a store, so the same refusal and test. |
+| 138 | [a-script-outlived-its-steps-loss](../bugs/a-script-outlived-its-steps-loss.md) | refused | It takes a store, so the same refusal and test. Its other half takes a raised `--confirm-within`. |
 
 ## Jobs
 
