@@ -250,8 +250,12 @@ impl Client {
     }
 
     /// What another node's syncs are recorded as, through a descriptor that it opens now, of a file that this client maps.
+    /// Only the death of a node that takes stores may fail one.
     pub fn sync_beside(&self) -> Chore {
-        Chore::SyncBeside { mapper: self.life, opened: self.load.clock.now() }
+        match self.takes_stores {
+            true => Chore::SyncBeside { mapper: self.life, opened: self.load.clock.now() },
+            false => Chore::Sync,
+        }
     }
 
     /// The most that a descriptor may do which is to be mapped shared.
