@@ -7,6 +7,7 @@ mod bystanders;
 mod descriptors;
 mod ends;
 mod jobs;
+mod locks;
 mod losses;
 mod names;
 mod obstacles;

@@ -49,6 +49,7 @@ pub use sectors::remap::RemappedDisk;
 pub use sectors::slots::damaged_slots;
 pub use sectors::write_errors::unwritable_sectors;
 pub use stats::Stats;
+pub use view::history::{Aftermath, History};
 pub use view::{Member, Standing, View};
 
 type Result<T, E = Error> = std::result::Result<T, E>;

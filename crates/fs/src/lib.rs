@@ -73,7 +73,7 @@ pub use admin::{
     FileAtRest, GroupAtRest, LimitChange, NewLimit, PolicyChange, QuotaReport, Statfs, order_features,
     order_growth,
 };
-pub use advisory::{Bequest, Claim, LOCKS_PER_USER_MAX, Locker, TRUST_TIME};
+pub use advisory::{Bequest, Claim, LOCKS_PER_USER_MAX, LockObserver, LockedFile, Locker, TRUST_TIME};
 pub use allmend_format::inode::{FileFlags, FileKind, Time};
 pub use allmend_format::{FileId, Plan};
 pub use allmend_locks::Mode;

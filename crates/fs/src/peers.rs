@@ -133,6 +133,9 @@ pub const ENTRUST: Channel = Channel(130);
 /// Let go of them. Have you had them until now?
 pub const END_TRUST: Channel = Channel(131);
 
+/// Which views have you seen since this node's end, and which locks have you found free in these files?
+pub const GRANTS: Channel = Channel(135);
+
 /// For the treasurer: how much have all but I used?
 pub const SUM: Channel = Channel(132);
 

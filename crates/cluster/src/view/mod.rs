@@ -4,6 +4,7 @@
 //! skip some. A node is in the view before it does anything, and stays until its journal is
 //! replayed and its lease is out, or until it has left.
 
+pub(crate) mod history;
 pub(crate) mod petition;
 pub(crate) mod store;
 

@@ -87,8 +87,7 @@ impl Fs {
         handle: impl Fn(u64) -> Option<&'a Handle>,
     ) -> Result<Vec<u64>> {
         let locked = &bequest.estate.locked;
-        let take_up = stream::iter(locked).map(|file| self.take_up(file, &handle));
-        self.unless_stopped(take_up.buffer_unordered(PINNING_WIDTH).try_collect::<()>()).await?;
+        self.take_up_all(locked, &handle).await?;
         failpoint("fs.inherit.before_ending_trusts").await;
         let were_kept = self.end_trusts(bequest).await?
             || bequest.admissions.is_some_and(|before| before + 1 == self.cluster.admissions());
@@ -98,10 +97,19 @@ impl Fs {
             .zip(self.others_if_calm())
             .is_some_and(|(before, now)| before.iter().all(|node| now.contains(node)));
         self.orphans.spared.end_upgrade(self.cluster.me(), has_missed_no_death);
+        Ok(self.end_lost(locked, handle, |_| were_kept))
+    }
 
+    /// Ends the locks of each handle of which they are not all back and were not all `kept`, and returns its number.
+    pub(super) fn end_lost<'a>(
+        &self,
+        locked: &[LockedFile],
+        handle: impl Fn(u64) -> Option<&'a Handle>,
+        kept: impl Fn(u64) -> bool,
+    ) -> Vec<u64> {
         let claims = locked.iter().flat_map(|it| it.claims.iter().map(|(number, _)| (*number, it.file)));
         let is_lost = |(number, file): &(u64, _)| {
-            !were_kept || handle(*number).is_none_or(|handle| handle.file() != *file)
+            !kept(*number) || handle(*number).is_none_or(|handle| handle.file() != *file)
         };
         let mut lost = Vec::from_iter(claims.filter(is_lost).map(|(number, _)| number));
         lost.sort_unstable();
@@ -110,7 +118,7 @@ impl Fs {
             reached("a successor found its locks lost");
             handle(*number).inspect(|handle| handle.end_locks());
         }
-        Ok(lost)
+        lost
     }
 
     /// For a [successor](crate::Config::is_successor), once it has opened its predecessor's files again. [`Fs::inherit`] includes it.
@@ -186,7 +194,16 @@ impl Fs {
         if locked.is_empty() { Ok(true) } else { Err(Error::NoTrustee) }
     }
 
-    /// Enters the locks on one file, without asking who is in their way: the trustees are.
+    /// Enters a predecessor's locks, without asking who is in their way.
+    pub(super) async fn take_up_all<'a>(
+        &self,
+        locked: &[LockedFile],
+        handle: impl Fn(u64) -> Option<&'a Handle>,
+    ) -> Result<()> {
+        let take_up = stream::iter(locked).map(|file| self.take_up(file, &handle));
+        self.unless_stopped(take_up.buffer_unordered(PINNING_WIDTH).try_collect()).await
+    }
+
     async fn take_up<'a>(
         &self,
         locked: &LockedFile,
@@ -199,6 +216,7 @@ impl Fs {
         self.advisory.change(file, |table, quota| {
             for (number, claim) in claims {
                 if let Some(handle) = handle(*number).filter(|handle| handle.file() == file) {
+                    self.number_handle(handle, *number);
                     table.add_regardless(claim.clone(), self.ticket_of(handle), quota);
                 }
             }

@@ -1,8 +1,8 @@
 //! `flock` and `fcntl` locks across nodes.
 //!
 //! A lock is recorded only on the node whose program holds it. So unlocking sends nothing, and a node's
-//! locks end with it: once it is fenced and its lease is out, nobody asks it any more. Only an upgrade
-//! passes them on (see `bequest`).
+//! locks end with it: once it is fenced and its lease is out, nobody asks it any more. An upgrade
+//! passes them on (see `bequest`), and a successor gets back those that nobody has missed (see `reclaim`).
 //!
 //! To add a lock, a node takes the file's *turn*, a cluster lock, and asks the nodes that have the turn
 //! pinned whether they hold anything in the way. A node pins it for as long as it holds any lock on the
@@ -12,9 +12,11 @@
 //! The turn is held only while asking, never while waiting for a lock and never with another cluster lock.
 
 mod bequest;
+mod grants;
 mod intervals;
 mod line;
 mod quota;
+mod reclaim;
 mod table;
 mod trust;
 mod waits;
@@ -24,6 +26,7 @@ use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 
+use allmend_cluster::View;
 use allmend_env::{Instant, failpoint, reached};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Guard, Mode, Pin};
@@ -35,9 +38,10 @@ pub use self::bequest::Bequest;
 use self::line::Line;
 pub use self::quota::LOCKS_PER_USER_MAX;
 use self::quota::Quota;
+pub use self::reclaim::LockObserver;
 pub use self::table::{Claim, Locker};
 use self::table::{Origin, Table, Ticket};
-pub use self::trust::TRUST_TIME;
+pub use self::trust::{LockedFile, TRUST_TIME};
 use crate::data::AdvisoryLocks;
 use crate::peers::OBSTACLE;
 use crate::{Error, Fs, Handle, Lock, Result, interrupt};
@@ -53,6 +57,8 @@ pub(crate) struct Advisory {
     last_ticket: Cell<Ticket>,
     contested: wal_index::Contested,
     trusts: trust::Trusts,
+    grants: RefCell<grants::Grants>,
+    observer: RefCell<Option<Rc<dyn LockObserver>>>,
 }
 
 /// One file on which this node holds locks.
@@ -90,7 +96,7 @@ impl Drop for Locking {
 }
 
 impl Handle {
-    /// Whether a lock has ever been taken through it.
+    /// Whether a lock may ever have been taken through it.
     pub fn has_locked(&self) -> bool {
         self.locking.get().is_some()
     }
@@ -123,7 +129,10 @@ impl Advisory {
     fn change<T>(&self, file: FileId, change: impl FnOnce(&mut Table, &mut Quota) -> T) -> Option<T> {
         let mut files = self.files.borrow_mut();
         let locked = files.get_mut(&file)?;
+        let observer = self.observer.borrow();
+        locked.table.changes = observer.as_ref().map(|_| Default::default());
         let outcome = change(&mut locked.table, &mut self.quota.borrow_mut());
+        observer.iter().for_each(|observer| locked.tell_changes(&**observer));
         self.lines.borrow().get(&file).inspect(|line| {
             line.turn.set(Some(locked.turn.clone()));
             line.note_change();
@@ -286,14 +295,29 @@ impl Fs {
         let elsewhere = join_all(self.locks.pinners(&turn).await?.into_iter().map(ask)).await;
         let elsewhere = elsewhere.into_iter().collect::<Result<Vec<_>>>()?;
         failpoint("fs.advisory.after_survey").await;
-        self.cluster.lease().await?;
+        let view = self.trusted_lease().await?;
         let elder = || {
             Some(Obstacle { claim: self.advisory.elder(file, claim, since?)?, node: None, is_held: false })
         };
-        Ok(here()
-            .or_else(|| elsewhere.into_iter().flatten().min_by_key(|it| !it.is_held))
-            .or_else(elder)
-            .map_or(Ok(turn), Err))
+        let obstacle =
+            here().or_else(|| elsewhere.into_iter().flatten().min_by_key(|it| !it.is_held)).or_else(elder);
+        if obstacle.is_none() {
+            self.advisory.grants.borrow_mut().note(file, &asked, view);
+        }
+        Ok(obstacle.map_or(Ok(turn), Err))
+    }
+
+    /// Waits until this node has its lease, in a view that does not suspect it. Returns the number of that view.
+    async fn trusted_lease(&self) -> Result<u64> {
+        let trusts = |view: &Rc<View>| view.standing(self.cluster.me()).is_some_and(|it| !it.is_silent());
+        loop {
+            self.cluster.lease().await?;
+            let view = self.cluster.view();
+            if trusts(&view) {
+                return Ok(view.number);
+            }
+            self.cluster.views().wait_for(trusts).await.map_err(|_| Error::Stopped)?;
+        }
     }
 
     /// Runs `work`, but fails as soon as this node stops, after which no other node would answer it.
@@ -322,5 +346,6 @@ impl Fs {
         });
         self.serve_lines();
         self.serve_trusts();
+        self.serve_grants();
     }
 }

@@ -50,9 +50,12 @@ pub(super) struct Estate {
     pub locked: Vec<LockedFile>,
 }
 
+/// The advisory locks that a node has in one file.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct LockedFile {
+pub struct LockedFile {
+    /// The file.
     pub file: FileId,
+    /// Whether it is the index of a SQLite database in WAL mode, which only one node may use at a time.
     pub is_wal_index: bool,
     /// Each with the caller's number for the handle through which it was taken.
     pub claims: Vec<(u64, Claim)>,

@@ -120,6 +120,7 @@ impl Adapter {
             let held = self.fs.test_lock(&open.handle, &claim).await.map_err(errno)?;
             return Ok(Reply::small(held.map_or(FileLock { kind: libc::F_UNLCK, ..lock }, describe)));
         }
+        self.fs.number_handle(&open.handle, handle);
         // An `flock` is given up even for an upgrade.
         let may_weaken = is_held && (mode == Mode::Shared || matches!(locker, Locker::Flock(_)));
         let save = async { if may_weaken { self.save_before_unlock(&open, thread).await } else { Ok(()) } };

@@ -36,9 +36,17 @@ pub const LATE_MAX: usize = 256;
 /// Where the rest of it takes the start of each request that is being read, if the kernel would not send that again.
 const INBOX: usize = LATE + LATE_MAX;
 
-/// The words in a record and the records in a table, in the order of the fields of [`Tables`].
-const SHAPES: [(usize, usize); 5] =
-    [(inodes::WORDS, 1 << 24), (8, OPEN_MAX), (1, OPEN_MAX), (2, OPEN_MAX), (notes::WORDS, 1 << 20)];
+/// The words in a record and the records in a table, in the order of the fields of [`Tables`]. Each later table takes its
+/// room from the last, which is spare. Older releases have it all as chunks, and never get that far.
+const SHAPES: [(usize, usize); 7] = [
+    (inodes::WORDS, 1 << 24),
+    (8, OPEN_MAX),
+    (1, OPEN_MAX),
+    (2, OPEN_MAX),
+    (notes::WORDS, 1 << 19),
+    (8, 1 << 24),
+    (1, 1 << 27),
+];
 
 /// A word of the header.
 #[derive(Clone, Copy)]
@@ -130,6 +138,8 @@ pub struct Tables {
     /// Who would lose something if the node ended now.
     pub(crate) risks: Table,
     chunks: Table,
+    /// The advisory locks that programs hold.
+    pub(crate) locks: Table,
     notes: RefCell<notes::Index>,
 }
 
@@ -169,7 +179,7 @@ impl Tables {
     pub fn open(memory: &'static [AtomicU64]) -> Option<Self> {
         let (header, shrink) = (Self::header_of(memory)?, Self::shrink_of(memory)?);
         let mut rest = &memory[HEADER_WORDS..];
-        let [inodes, handles, begun, risks, chunks] = std::array::from_fn(|index| {
+        let [inodes, handles, begun, risks, chunks, locks] = std::array::from_fn(|index| {
             let (width, records) = SHAPES[index];
             let words = rest.split_off(..width * (records >> shrink)).expect("the length was checked");
             let table =
@@ -178,7 +188,7 @@ impl Tables {
             table
         });
         let notes = notes::Index::read(&chunks).into();
-        Some(Self { header, inodes, handles, begun, risks, chunks, notes })
+        Some(Self { header, inodes, handles, begun, risks, chunks, locks, notes })
     }
 }
 

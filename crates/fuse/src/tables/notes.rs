@@ -31,7 +31,9 @@ pub enum Note {
     Barred,
     /// The advisory locks that other nodes hold in trust.
     Bequest,
-    /// The closes that have ended some of those since.
+    /// The node whose advisory locks are in their table, and those that have tried to take them up.
+    LockHolders,
+    /// The closes that have ended locks while no node served.
     Closes,
     /// The directories whose dentries may be elsewhere than their records say.
     Strays,
@@ -51,6 +53,7 @@ impl Note {
             Self::Closes => 3,
             Self::Strays => 8,
             Self::Renamed => 10,
+            Self::LockHolders => 11,
             Self::Request(unique) => Self::FIRST_REQUEST + unique,
         }
     }
@@ -140,6 +143,16 @@ impl Tables {
     pub fn note(&self, note: Note) -> Vec<u8> {
         let index = self.notes.borrow();
         index.notes.get(&note.name()).into_iter().flatten().flat_map(|chunk| chunk.bytes(BYTES)).collect()
+    }
+
+    /// Replaces a note that holds only until another node has served. An older release would leave it in place.
+    pub(crate) fn write_servers_note(&self, note: Note, bytes: &[u8]) {
+        self.write_note(note, &[self.header.get(Field::Server).as_bytes(), bytes].concat());
+    }
+
+    /// The bytes of such a note, if it still holds.
+    pub(crate) fn servers_note(&self, note: Note) -> Vec<u8> {
+        self.note(note).strip_prefix(self.header.get(Field::Server).as_bytes()).unwrap_or_default().to_vec()
     }
 
     /// Keeps a copy of a request that the kernel would not send again, unless it has one or gets no reply.

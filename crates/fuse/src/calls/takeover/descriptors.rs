@@ -182,6 +182,7 @@ impl Succession {
         }
         self.forget_stores(descriptor);
         self.tables.handles.remove(descriptor.0);
+        self.locks.remove_all_of(handle);
     }
 }
 

@@ -11,13 +11,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Crowd, Instant, failpoint, now, pause_for, sleep, spawn, timeout};
-use allmend_fs::{Bequest, TRUST_TIME};
+use allmend_fs::TRUST_TIME;
 use futures::future::join_all;
-use futures::{StreamExt, stream};
 use rustc_hash::FxHashMap;
 
-use super::descriptors::Descriptor;
-use super::resuming::AT_ONCE;
 use super::{Phase, Succession};
 use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
@@ -160,31 +157,8 @@ impl Adapter {
         Ok(true)
     }
 
-    fn open_by_number(&self, succession: &Succession) -> FxHashMap<u64, Rc<OpenFile>> {
+    pub(super) fn open_by_number(&self, succession: &Succession) -> FxHashMap<u64, Rc<OpenFile>> {
         let descriptors = succession.descriptors.borrow();
         descriptors.keys().filter_map(|number| Some((*number, self.handle(*number).ok()?))).collect()
-    }
-
-    /// For a successor that has opened the files again. Returns the descriptors whose locks, if they had any, are lost.
-    pub(super) async fn take_locks_back(
-        &self,
-        succession: &Succession,
-    ) -> allmend_fs::Result<Vec<Descriptor>> {
-        let Ok(bequest) = serde_json::from_slice::<Bequest>(&succession.tables.note(Note::Bequest)) else {
-            self.fs.reopened();
-            return Ok(succession.descriptors.borrow().values().copied().collect());
-        };
-        let open = self.open_by_number(succession);
-        // The trustees keep extenders waiting for this.
-        let raise = async |inode: Rc<Inode>| {
-            if let Ok(attr) = self.fs.getattr(inode.file.id).await {
-                self.cache.raise_unless_current(&inode.file, attr.size).await;
-            }
-        };
-        let without_pages = self.handles.open_files().into_iter().filter(|inode| inode.filled.is_empty());
-        stream::iter(without_pages).for_each_concurrent(AT_ONCE, raise).await;
-        let lost = self.fs.inherit(&bequest, |number| open.get(&number).map(|file| &file.handle)).await?;
-        self.end_locks_of_dismissed(succession);
-        Ok(lost.iter().filter_map(|number| succession.descriptors.borrow().get(number).copied()).collect())
     }
 }

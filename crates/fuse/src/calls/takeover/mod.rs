@@ -12,6 +12,7 @@
 //! - `descriptors` keeps the table of what is open.
 //! - `directories` makes up for the moves that no node has heard of.
 //! - `dismissed` makes up for the calls that were failed while no node served.
+//! - `locks` keeps the table of advisory locks, and takes them back.
 //! - `patience` puts off a fence that would cost jobs.
 //! - `programs` keeps what tells whether a running program was written to.
 //! - `verdict` finds who has lost what.
@@ -23,6 +24,7 @@ mod descriptors;
 mod directories;
 mod dismissed;
 mod handover;
+mod locks;
 mod patience;
 mod programs;
 mod resuming;
@@ -182,6 +184,7 @@ pub struct Succession {
     /// How many calls have been let in and have not been answered.
     working: Cell<usize>,
     risks: Risks,
+    locks: Rc<locks::LockRecords>,
     patience: patience::Patience,
     descriptors: RefCell<FxHashMap<u64, Descriptor>>,
     /// The handles of those that are recorded as having locks, by file.
@@ -218,6 +221,7 @@ impl Adapter {
     #[allmend_env::boxed]
     pub async fn keep_tables(&self, tables: Rc<Tables>, jobs: Box<dyn Jobs>, precautions: Precautions) {
         let succession = Rc::new(Succession {
+            locks: locks::LockRecords::new(tables.clone()),
             tables,
             jobs,
             precautions,
@@ -232,6 +236,7 @@ impl Adapter {
             has_barred_descriptors: Cell::default(),
             half_made: RefCell::default(),
         });
+        succession.note_heir(self.fs.cluster().me());
         self.restore_tables(&succession).await;
         self.index_descriptors(&succession);
         spawn(succession.clone().keep_confirming(self.fs.clone()));

@@ -138,6 +138,7 @@ impl Adapter {
         let succession = self.succession();
         succession.tables.header.set(Field::PagesWentInTime, 0);
         succession.tables.header.set(Field::IsOrderly, 0);
+        self.record_locks(succession);
         succession.tables.write_note(Note::Bequest, &[]);
         spawn(self.this.upgrade().expect("it is in use").catch_up_on_all());
         if self.has_locks_or_stores() {
