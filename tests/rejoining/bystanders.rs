@@ -7,7 +7,7 @@ use super::rig::{Fault, Rig};
 /// The machine's settings decide into how many pieces a write is cut.
 #[test]
 fn a_lone_appender_outlasts_a_kill_between_its_pieces() {
-    known_race("a-lone-appender-is-barred", "job: EIO", || {
+    known_race("a-lone-appender-is-barred", "SIGKILL", || {
         let rig = Rig::new(&[]);
         let job = rig.job(
             "put('log'); fd = os.open('log', os.O_WRONLY | os.O_APPEND); data = b'x' * (1 << 20); pause()
@@ -36,7 +36,7 @@ assert libc.name_to_handle_at(-100, b'file', handle, ctypes.byref(ctypes.c_int()
 os.open('file', os.O_RDONLY); pause()
 say('open' if libc.open_by_handle_at(-100, handle, 0) >= 0 else errno.errorcode[ctypes.get_errno()])",
         );
-        rig.replace_node(Fault::Kill, || {});
+        rig.lose_locks_of("file");
         locker.expect(&[]);
         reader.expect(&["open"]);
         rig.finish();

@@ -1,4 +1,4 @@
-//! No job goes on that may have lost something, and no other job is barred with it.
+//! No job goes on that may have lost something, and no other job is killed with it.
 
 use super::rig::{FAULTS, Fault, Job, NO_COMMITS, Rig};
 
@@ -28,7 +28,7 @@ fn a_job_that_has_lost_a_write_fails_and_the_write_never_lands() {
             "fd = lose(); pause(); attempt('put', lambda: put('done')); attempt('close', lambda: os.close(fd))",
         );
         rig.replace_node(fault, || rig.put("lost", "new"));
-        job.expect(&["put: EIO", "close: EIO"]);
+        job.expect_killed(&[]);
         neighbour.expect(&["put: done"]);
         assert_eq!(rig.shell("cat 0/lost 1/lost; ls 1"), "newnewlost\nother\n");
         rig.finish();
@@ -54,7 +54,7 @@ fn so_does_one_that_has_only_read_that_write() {
     }
     rig.replace_node(Fault::Kill, || {});
     witnesses.iter().chain([&bystander]).for_each(|job| job.go("seen"));
-    witnesses.iter().for_each(|job| job.expect(&["b'BAD'", "put: EIO"]));
+    witnesses.iter().for_each(|job| job.expect_killed(&["b'BAD'"]));
     bystander.expect(&["b'fine'", "put: done"]);
     rig.finish();
 }
@@ -74,27 +74,93 @@ fn so_does_one_that_held_a_lock_but_not_one_that_had_let_go() {
         ))
     };
     let jobs = Vec::from_iter(locks.iter().enumerate().map(script));
-    rig.replace_node(Fault::Pause, || _ = rig.shell("flock 1/lock0 true"));
-    jobs.iter().zip(["put: EIO", "put: EIO", "put: done"]).for_each(|(job, outcome)| job.expect(&[outcome]));
+    rig.replace_node(Fault::Pause, || {
+        rig.shell("flock 1/lock0 true");
+        rig.start_job(1, "fcntl.lockf(os.open('lock1', os.O_WRONLY), fcntl.LOCK_EX); fcntl.lockf(os.open('lock2', os.O_WRONLY), fcntl.LOCK_EX)").expect(&[]);
+    });
+    jobs[..2].iter().for_each(|job| job.expect_killed(&[]));
+    jobs[2].expect(&["put: done"]);
+    let log = rig.node(0).log();
+    assert!(log.lines().any(|it| it.contains(r#"(user 0, "python3") has lost an advisory lock"#) && it.contains("lock0")), "{log}");
     rig.finish();
 }
 
 #[test]
-fn a_job_takes_in_its_other_steps_and_children_that_have_left_its_session() {
+fn a_job_takes_in_its_group_and_all_descendants_whatever_their_session_or_user() {
     let rig = Rig::buffering();
     let job = loser(
         &rig,
-        "def detached(name, wait): os.setsid(); wait and pause('child'); attempt(name, lambda: put(name))
-early = child(lambda: detached('early', True))
-lose(); pause()
-ending(child(lambda: detached('late', False))); ending(child(lambda: attempt('step', lambda: put('step'))))
-open(GO + '.child', 'w'); ending(early)",
+        "def script():
+    os.setsid()
+    child(lambda: park('step'))
+    child(lambda: (os.setsid(), os.setuid(7001), child(lambda: (os.setsid(), park('grandchild'))), park('child')))
+    ending(child(lambda: child(lambda: (os.setpgid(0, 0), park('orphan')))))
+    ending(child(lambda: (lose(), park()))); say('the script goes on')
+say(ending(child(script)))",
     );
-    job.wait_for_log("at child");
+    ["step", "child", "grandchild", "orphan"]
+        .iter()
+        .for_each(|name| _ = job.wait_for_log(&format!("at {name}")));
     rig.replace_node(Fault::Kill, || {});
-    // The list must outlive the node that made it.
-    rig.upgrade();
-    job.expect(&["late: EIO", "step: EIO", "early: EIO"]);
+    job.expect_parked_killed(5);
+    job.expect(&["-9"]);
+    rig.finish();
+}
+
+/// Its later step would do what `before_step` says, and then write over the next holder's frame.
+fn lose_a_scripts_lock(rig: &Rig, before_step: &str) {
+    let starter = rig.job(&format!(
+        "script = 'echo; read go; bash -ec \"$0\"; true'
+job = subprocess.Popen(['flock', 'lock', 'bash', '-ec', script, '{before_step}; echo stale > frame'], stdin=-1, stdout=-1, start_new_session=True)
+job.stdout.readline(); pause(); job.communicate(b'\\n'); say(job.returncode)"
+    ));
+    rig.replace_node(Fault::Kill, || {
+        _ = rig.shell("flock 1/lock sh -c 'printf newer > 1/frame; sync 1/frame'")
+    });
+    starter.expect(&["-9"]);
+    assert_eq!(rig.get("frame"), "newer");
+}
+
+#[test]
+fn no_step_outlives_its_scripts_lock() {
+    let rig = Rig::new(&[]);
+    lose_a_scripts_lock(&rig, "true");
+    rig.finish();
+}
+
+#[test]
+#[ignore = "it makes a control group, so it is for a guest"]
+fn no_step_outlives_its_scripts_lock_in_another_control_group() {
+    let rig = Rig::new(&[]);
+    rig.shell("mkdir ../groups; mount -t cgroup2 none ../groups; mkdir ../groups/allmend-step");
+    lose_a_scripts_lock(&rig, &format!("echo $$ > {}/groups/allmend-step/cgroup.procs", rig.dir().display()));
+    rig.shell("rmdir ../groups/allmend-step; umount ../groups");
+    rig.finish();
+}
+
+#[test]
+fn a_mount_outlives_the_job_that_has_started_it() {
+    let rig = Rig::new(&[]);
+    rig.put("lock", "x");
+    rig.node(0).leave();
+    let script = rig.spawn(0, |command| {
+        let mut shell = std::process::Command::new("sh");
+        let text =
+            r#""$@" & until [ -e $0 ]; do sleep 0.05; done; flock $0 sh -c "echo locked $!; sleep 999"; echo status $?; wait"#;
+        shell.args(["-c", text]).arg(rig.path(0, "lock")).arg(command.get_program()).args(command.get_args());
+        shell.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        *command = shell;
+    });
+    script.wait_for_log("locked ");
+    let supervisor = script.log().lines().find_map(|it| it.strip_prefix("locked ")?.parse().ok()).unwrap();
+    let node = allmend_rig::child_of(rustix::process::Pid::from_raw(supervisor).unwrap()).unwrap();
+    rig.shell(&format!(
+        "kill -STOP {supervisor}; kill -9 {node}; flock 1/lock true; kill -CONT {supervisor}"
+    ));
+    script.wait_for_log("status 137");
+    assert_eq!(rig.shell("cat 0/lock"), "x");
+    rig.shell(&format!("kill {supervisor}"));
+    script.wait();
     rig.finish();
 }
 
@@ -128,43 +194,12 @@ fn an_agent_and_its_other_jobs_go_on_though_they_share_the_losers_session() {
         &rig,
         "def job(work): return child(lambda: (os.setpgid(0, 0), work()))
 other = job(lambda: (pause('other'), attempt('other', lambda: put('other'))))
-ending(job(lambda: (lose(), pause(), attempt('loser', lambda: put('loser')))))
+say(ending(job(lambda: (lose(), pause(), attempt('loser', lambda: put('loser'))))))
 open(GO + '.other', 'w'); ending(other)
 ending(job(lambda: attempt('later', lambda: put('later')))); attempt('agent', lambda: put('agent'))",
     );
     rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["loser: EIO", "other: done", "later: done", "agent: done"]);
-    rig.finish();
-}
-
-#[test]
-fn an_agent_that_keeps_its_jobs_in_its_own_group_starts_good_ones_once_the_loser_has_failed() {
-    let rig = Rig::buffering();
-    let agent = loser(
-        &rig,
-        "first = child(lambda: (lose(), pause('fail'), attempt('loser', lambda: put('loser'))))
-while not os.path.exists(GO + '.open'): time.sleep(0.005)
-pause(); ending(child(lambda: attempt('too soon', lambda: put('soon'))))
-open(GO + '.fail', 'w'); ending(first)
-ending(child(lambda: ending(child(lambda: attempt('later', lambda: put('later'))))))",
-    );
-    agent.wait_for_log("at fail");
-    rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["too soon: EIO", "loser: EIO", "later: done"]);
-    rig.finish();
-}
-
-#[test]
-fn an_agent_that_has_itself_lost_something_still_launches_jobs_as_their_users() {
-    let rig = Rig::buffering();
-    rig.shell("chmod 777 1");
-    let agent = loser(
-        &rig,
-        "lose(); pause(); attempt('agent', lambda: put('agent'))
-ending(child(lambda: (os.setsid(), os.setuid(7001), attempt('job', lambda: put('job')))))",
-    );
-    rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["agent: EIO", "job: done"]);
+    agent.expect(&["-9", "other: done", "later: done", "agent: done"]);
     rig.finish();
 }
 
@@ -180,7 +215,7 @@ def serve(work): thread = threading.Thread(target=work); thread.start(); thread.
 serve(lose); pause(); os.seteuid(7001); serve(lambda: attempt('client', lambda: put('client')))",
     );
     rig.replace_node(Fault::Kill, || {});
-    gateway.expect(&["client: EIO"]);
+    gateway.expect_killed(&[]);
     rig.job("pause(); os.seteuid(7001); attempt('client', lambda: put('client'))").expect(&["client: done"]);
     rig.finish();
 }
@@ -191,7 +226,7 @@ fn the_close_of_a_descriptor_whose_write_is_lost_fails_in_any_process() {
     rig.put("lost", "old");
     let agent = rig.job(
         "fd = os.open('lost', os.O_WRONLY); pause()
-ending(child(lambda: (os.setpgid(0, 0), os.write(fd, b'BAD'), pause('written'), attempt('job', lambda: put('job')))))
+say(ending(child(lambda: (os.setpgid(0, 0), os.write(fd, b'BAD'), pause('written'), attempt('job', lambda: put('job'))))))
 attempt('close', lambda: os.close(fd)); attempt('agent', lambda: put('agent'))",
     );
     rig.set_failpoints(NO_COMMITS);
@@ -199,7 +234,7 @@ attempt('close', lambda: os.close(fd)); attempt('agent', lambda: put('agent'))",
     agent.wait_for_log("at written");
     rig.replace_node(Fault::Kill, || {});
     agent.go("written");
-    agent.expect(&["job: EIO", "close: EIO", "agent: done"]);
+    agent.expect(&["-9", "close: EIO", "agent: done"]);
     rig.finish();
 }
 
@@ -215,7 +250,7 @@ def store():
 storer = child(store); pause(); say(ending(storer)); attempt('put', lambda: put('done'))",
         );
         rig.replace_node(fault, || rig.put("mapped", "new"));
-        job.expect(&["-7", "put: EIO"]);
+        job.expect_killed(&[]);
         assert_eq!(rig.shell("sync 0; cat 0/mapped 1/mapped"), "newnew");
         rig.finish();
     }
@@ -223,7 +258,7 @@ storer = child(store); pause(); say(ending(storer)); attempt('put', lambda: put(
 
 /// Its mapping has no page at the time of the fence, and its descriptor may be another job's.
 #[test]
-fn a_barred_job_cannot_store_to_pages_that_a_neighbour_has_filled_again() {
+fn a_loser_cannot_store_to_pages_that_a_neighbour_has_filled_again() {
     let rig = Rig::with_writable_mappings(&["--confirm-within", "5ms"]);
     ["own", "inherited"].iter().for_each(|name| rig.put(name, "old"));
     let job = loser(
@@ -232,14 +267,14 @@ fn a_barred_job_cannot_store_to_pages_that_a_neighbour_has_filled_again() {
 def job():
     os.setpgid(0, 0); maps = [mmap.mmap(fd, 0) for fd in (os.open('own', os.O_RDWR), inherited)]; lose(); pause()
     for pages in maps: say(ending(child(lambda: pages.write(b'BAD'))))
-ending(child(job))",
+say(ending(child(job)))",
     );
     rig.replace_node(Fault::Kill, || {});
     let neighbour = rig.job(
         "maps = [mmap.mmap(os.open(name, os.O_RDWR), 0) for name in ('own', 'inherited')]; [pages[:] for pages in maps]; pause()
 say([pages[:] for pages in maps])",
     );
-    job.expect(&["-7", "-7"]);
+    job.expect(&["-9"]);
     neighbour.expect(&["[b'old', b'old']"]);
     assert_eq!(rig.get("own") + &rig.get("inherited"), "oldold");
     rig.finish();
@@ -263,7 +298,7 @@ fn a_job_fails_that_may_have_seen_an_old_page_but_not_if_its_file_is_unchanged()
         std::thread::sleep(allmend_cluster::Timing::LEASE_MARGIN);
         kill_process(watchdog, Signal::CONT).unwrap();
     });
-    changed.expect(&["put: EIO"]);
+    changed.expect_killed(&[]);
     same.expect(&["put: done"]);
     rig.finish();
 }
@@ -338,13 +373,11 @@ fn a_daemon_fails_that_has_kept_the_lock_of_a_job_that_has_ended() {
     rig.put("lock", "x");
     let starter = rig.job(
         "fcntl.flock(os.open('lock', os.O_RDONLY), fcntl.LOCK_EX)
-child(lambda: (os.setsid(), pause(), attempt('daemon', lambda: put('guarded'))))",
+child(lambda: (os.setsid(), park()))",
     );
     starter.wait();
-    rig.replace_node(Fault::Kill, || {});
-    starter.go("half");
-    crate::common::wait_until("the daemon", || starter.log().contains("daemon: "));
-    starter.expect(&["daemon: EIO"]);
+    rig.lose_locks_of("lock");
+    starter.expect_parked_killed(1);
     rig.finish();
 }
 
@@ -362,7 +395,7 @@ attempt('unlock', lambda: fcntl.flock(fd, fcntl.LOCK_UN)); attempt('put', lambda
         job.go("half");
         job.wait_for_log("at unlock");
     });
-    job.expect(&["unlock: EIO", "put: EIO"]);
+    job.expect_killed(&[]);
     rig.finish();
 }
 
@@ -385,7 +418,7 @@ say(string_at(pages, 3)); libc.munmap(c_void_p(pages), 3); pause('closed'); atte
     crate::common::wait_until("the release", || rig.node(0).counter("/fuse/open") == 1);
     rig.replace_node(Fault::Kill, || {});
     witness.go("closed");
-    witness.expect(&["b'BAD'", "put: EIO"]);
+    witness.expect_killed(&["b'BAD'"]);
     rig.finish();
 }
 
@@ -415,13 +448,13 @@ os.copy_file_range(*ends, 3); pause('copied'); attempt('close', lambda: os.close
     job.wait_for_log("at copied");
     rig.replace_node(Fault::Kill, || {});
     job.go("copied");
-    job.expect(&["close: EIO"]);
+    job.expect_killed(&[]);
     rig.finish();
 }
 
 /// The read gate must open the file of each read that it has held up, though the successor has disowned this one.
 #[test]
-fn a_barred_jobs_read_that_has_waited_at_the_gate_says_eio() {
+fn a_loser_ends_though_its_read_waits_at_the_gate() {
     let rig = Rig::with_writable_mappings(&[]);
     rig.put("cache", "old");
     let job = rig.job(
@@ -429,6 +462,6 @@ fn a_barred_jobs_read_that_has_waited_at_the_gate_says_eio() {
 attempt('read', lambda: os.pread(fd, 9, 0))",
     );
     rig.replace_node(Fault::Kill, || job.go_until_asleep_in(&["fanotify"]));
-    job.expect(&["read: EIO"]);
+    job.expect_killed(&[]);
     rig.finish();
 }

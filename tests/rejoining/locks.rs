@@ -66,7 +66,7 @@ fn a_lock_is_lost_that_another_has_taken_and_released_or_has_found_free() {
     rig.replace_node(Fault::Kill, || {
         cases.iter().for_each(|(name, _, call)| assert_eq!(rival(&rig, 1, name, call), "None"));
     });
-    losers.iter().for_each(|job| job.expect(&["job: EIO"]));
+    losers.iter().for_each(|job| job.expect_killed(&[]));
     kept.expect(&["job: done"]);
     rig.finish();
 }
@@ -79,7 +79,7 @@ fn so_it_is_if_the_only_node_that_knew_of_that_has_gone() {
         rig.shell("flock 2/lock true");
         rig.node(2).leave();
     });
-    job.expect(&["job: EIO"]);
+    job.expect_killed(&[]);
     rig.finish();
 }
 

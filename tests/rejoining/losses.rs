@@ -10,13 +10,6 @@ use super::jobs::loser;
 use super::rig::{Fault, Job, NO_COMMITS, Rig, mounts, node_of};
 use crate::common::{Farm, Signal, wait_for, wait_until};
 
-/// For a job that leaves its last word to a process that it does not wait for.
-fn expect_of_daemon(job: &Job, line: &str) {
-    job.go("half");
-    wait_until("the daemon", || job.log().contains("daemon: "));
-    job.expect(&[line]);
-}
-
 #[test]
 fn another_jobs_fsync_fails_once_for_a_write_that_is_lost() {
     let rig = Rig::buffering();
@@ -122,11 +115,12 @@ fn whoever_has_inherited_a_lost_lock_or_mapping_fails() {
         rig.shell("chmod 777 1; printf old > 1/file");
         let agent = rig.job(&format!(
             "fd = os.open('file', os.O_RDWR); {by_agent}
-job = child(lambda: (os.setsid(), os.setuid(7001), {by_job}, pause(), attempt('job', lambda: put('done'))))
+job = child(lambda: (os.setsid(), os.setuid(7001), {by_job}, park()))
 os.close(fd); ending(job)"
         ));
-        rig.replace_node(Fault::Kill, || {});
-        agent.expect(&["job: EIO"]);
+        rig.lose_locks_of("file");
+        agent.expect_parked_killed(1);
+        agent.expect_killed(&[]);
         rig.finish();
     }
 }
@@ -139,53 +133,46 @@ fn so_does_a_daemon_that_has_the_file_only_as_one_of_many_mappings() {
         "from ctypes import *; libc = CDLL(None); libc.mmap.restype = c_void_p
 fd = os.open('file', os.O_RDWR); pages = libc.mmap(None, 3, 3, mmap.MAP_SHARED, fd, c_long(0)); os.close(fd)
 others = [mmap.mmap(-1, 1 << 20) for _ in range(200)]
-child(lambda: (os.setsid(), memmove(pages, b'BAD', 3), pause(), attempt('daemon', lambda: put('done'))))",
+child(lambda: (os.setsid(), memmove(pages, b'BAD', 3), park()))",
     );
     starter.wait();
     rig.replace_node(Fault::Kill, || {});
-    expect_of_daemon(&starter, "daemon: EIO");
+    starter.expect_parked_killed(1);
     rig.finish();
 }
 
 #[test]
-fn and_one_that_a_barred_job_leaves_behind() {
-    let rig = Rig::buffering();
-    let job = loser(
-        &rig,
-        "lose(); pause(); attempt('job', lambda: put('done'))
-def detach(): os.setsid(); child(lambda: (pause('orphan'), attempt('daemon', lambda: put('done'))))
-os.closerange(3, 99); ending(child(detach))",
-    );
-    rig.replace_node(Fault::Kill, || {});
-    job.expect(&["job: EIO"]);
-    job.go("orphan");
-    wait_until("the daemon", || job.log().contains("daemon: "));
-    job.expect(&["job: EIO", "daemon: EIO"]);
-    rig.finish();
-}
-
-#[test]
-fn a_script_fails_whose_step_has_ended_without_hearing_of_its_loss() {
-    let steps = [
-        ("None", "os.dup2(1, fd)", "next: EIO"),
-        ("os.setpgid(0, 0)", "None", "next: EIO"),
-        ("os.setsid()", "None", "next: EIO"),
-        ("None", "os.path.exists('cancel')", "next: EIO"),
-        ("os.setpgid(0, 0)", "os.access('cancel', os.F_OK)", "next: EIO"),
-    ];
-    for (beginning, end, outcome) in steps {
+fn a_starter_sees_the_kill_of_a_step_in_another_group_and_goes_on() {
+    for beginning in ["os.setpgid(0, 0)", "os.setsid()"] {
         let rig = Rig::buffering();
-        let script = loser(
+        let starter = loser(
             &rig,
             &format!(
-                "ending(child(lambda: ({beginning}, fd := lose(), pause(), {end})))
+                "say(ending(child(lambda: ({beginning}, lose(), pause()))))
 ending(child(lambda: attempt('next', lambda: put('done'))))"
             ),
         );
         rig.replace_node(Fault::Kill, || {});
-        script.expect(&[outcome]);
+        starter.expect(&["-9", "next: done"]);
         rig.finish();
     }
+}
+
+#[test]
+fn a_script_is_killed_whose_step_had_begun_to_exit_with_lost_stores() {
+    let rig = Rig::with_writable_mappings();
+    rig.put("frame", "old");
+    let script = rig.job(
+        "step = child(lambda: (pages := mmap.mmap(os.open('frame', os.O_RDWR), 0), pages.write(b'new'), pause()))
+while 'VmSize' in get(f'/proc/{step}/status'): time.sleep(0.005)
+say('at exit'); say(ending(step))",
+    );
+    rig.replace_node(Fault::Kill, || {
+        script.go("half");
+        script.wait_for_log("at exit");
+    });
+    script.expect_killed(&[]);
+    rig.finish();
 }
 
 #[test]
@@ -203,13 +190,13 @@ job(lambda: attempt('later', lambda: (os.write(fd, b'new'), os.close(fd))))",
     agent.wait_for_log("at written");
     rig.replace_node(Fault::Kill, || {});
     agent.go("written");
-    agent.expect(&["loser: EIO", "later: (3, None)"]);
+    agent.expect(&["later: (3, None)"]);
     assert_eq!(rig.get("log"), "oldnew");
     rig.finish();
 }
 
 #[test]
-fn a_lost_lock_bars_neither_an_agent_that_has_closed_the_file_nor_a_job_that_only_reads_it() {
+fn a_lost_lock_ends_neither_an_agent_that_has_closed_the_file_nor_a_job_that_only_reads_it() {
     let rig = Rig::new(&[]);
     rig.put("file", "old");
     let reader =
@@ -217,11 +204,11 @@ fn a_lost_lock_bars_neither_an_agent_that_has_closed_the_file_nor_a_job_that_onl
     let agent = rig.job(
         "fd = os.open('file', os.O_RDONLY)
 job = child(lambda: (os.setsid(), fcntl.flock(fd, fcntl.LOCK_EX), pause(), attempt('job', lambda: put('job'))))
-os.close(fd); say('at closed'); ending(job); attempt('agent', lambda: put('agent'))",
+os.close(fd); say('at closed'); say(ending(job)); attempt('agent', lambda: put('agent'))",
     );
     agent.wait_for_log("at closed");
-    rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["job: EIO", "agent: done"]);
+    rig.lose_locks_of("file");
+    agent.expect(&["-9", "agent: done"]);
     reader.expect(&["reader: done"]);
     rig.finish();
 }
@@ -264,8 +251,8 @@ fn a_script_that_has_lost_its_lock_runs_no_step_as_another_user() {
 job = subprocess.Popen(['sh', '-c', script], stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
 job.stdout.readline(); pause(); job.communicate(b'\\n'); say(f'{{job.returncode}} {{os.listdir()}}')"
         ));
-        rig.replace_node(Fault::Kill, || {});
-        starter.expect(&["1 ['lock']"]);
+        rig.lose_locks_of("lock");
+        starter.expect(&["-9 ['lock']"]);
         rig.finish();
     }
 }
@@ -280,7 +267,8 @@ fn a_lock_that_was_let_go_through_another_descriptor_bars_nobody() {
 fcntl.lockf(first, fcntl.LOCK_EX); {end}; pause(); attempt('job', lambda: put('{name}'))"
         ))
     });
-    rig.replace_node(Fault::Kill, || {});
+    let rival = "for name in 'ab': fcntl.lockf(os.open(name, os.O_WRONLY), fcntl.LOCK_EX)";
+    rig.replace_node(Fault::Kill, || rig.start_job(1, rival).expect(&[]));
     jobs.iter().for_each(|job| job.expect(&["job: done"]));
     rig.finish();
 }
@@ -298,15 +286,15 @@ fn an_upgrade_fails_no_close_for_a_loss_from_before_its_open() {
 
 #[test]
 fn a_script_fails_whose_step_has_stored_to_a_mapping_and_ended_while_no_node_was_there() {
-    store_and_end_while_away("os.setpgid(0, 0)", "later: EIO");
+    store_and_end_while_away("os.setpgid(0, 0)", Job::expect_killed, &[]);
 }
 
 #[test]
 fn but_an_agent_recovers_from_such_a_job() {
-    store_and_end_while_away("os.setsid()", "later: done");
+    store_and_end_while_away("os.setsid()", Job::expect, &["next: EIO", "later: done"]);
 }
 
-fn store_and_end_while_away(beginning: &str, outcome: &str) {
+fn store_and_end_while_away(beginning: &str, expect: fn(&Job, &[&str]), lines: &[&str]) {
     let rig = Rig::with_writable_mappings(&[]);
     rig.put("frame", "old");
     let syncer = File::open(rig.path(1, "frame")).unwrap();
@@ -323,23 +311,9 @@ for name in 'next', 'later': ending(child(lambda: ({beginning}, attempt(name, la
     script.wait_for_log("at stored");
     rig.replace_node(Fault::Kill, || script.go("stored"));
     script.go("ended");
-    script.expect(&["next: EIO", outcome]);
+    expect(&script, lines);
     assert!(syncer.sync_all().is_err());
     drop(syncer);
-    rig.finish();
-}
-
-#[test]
-fn an_agent_that_runs_one_job_at_a_time_loses_only_the_job_after_one_that_ended_unheard() {
-    let rig = Rig::buffering();
-    let agent = loser(
-        &rig,
-        "def job(work): ending(child(lambda: (os.setsid(), work())))
-job(lambda: (lose(), pause()))
-for name in 'next', 'later': job(lambda: attempt(name, lambda: put(name)))",
-    );
-    rig.replace_node(Fault::Kill, || {});
-    agent.expect(&["next: EIO", "later: done"]);
     rig.finish();
 }
 
@@ -524,7 +498,7 @@ ending(child(lambda: attempt('next', lambda: put('done'))))",
     script.go("half");
     rig.node(0).wait_for_log("failpoint fuse.write.before_reply");
     rig.replace_node(Fault::Kill, || _ = rig.shell("touch 1/frame"));
-    script.expect(&["next: EIO"]);
+    script.expect_killed(&[]);
     rig.finish();
 }
 
@@ -556,7 +530,7 @@ count = os.write(fd, data); attempt('rest', lambda: os.write(fd, data[count:]))"
     job.go("half");
     rig.node(0).wait_for_log("failpoint fuse.write.before_reply");
     rig.replace_node(Fault::Kill, || _ = rig.shell("touch 1/log"));
-    job.expect(&["rest: EIO"]);
+    job.expect_killed(&[]);
     drop(follower);
     rig.finish();
 }

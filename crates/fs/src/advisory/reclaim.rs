@@ -21,7 +21,7 @@ use super::table::{Claim, Origin, Ticket};
 use super::trust::LockedFile;
 use super::{Locked, Locking, obstacle_in};
 use crate::peers::GRANTS;
-use crate::volume::NoAnswer;
+use crate::volume::questions::NoAnswer;
 use crate::{Fs, Handle, Result};
 
 /// Set in the ticket of a handle that has a [number](Fs::number_handle). The rest is that number.

@@ -3,7 +3,7 @@
 
 mod blocked;
 mod geometry;
-mod questions;
+pub(crate) mod questions;
 mod store;
 mod turns;
 

@@ -557,7 +557,7 @@ impl Inodes {
     }
 
     /// The names last used on the way from the root to `file`.
-    pub(super) fn path(&self, file: FileId) -> Option<Vec<u8>> {
+    pub fn path(&self, file: FileId) -> Option<Vec<u8>> {
         let (mut inode, mut path) = (self.file(file)?.inodes().pop()?, Vec::new());
         while inode.id != NodeId::ROOT && path.len() < libc::PATH_MAX as usize {
             let (parent, name) = inode.names.borrow().last()?.clone();

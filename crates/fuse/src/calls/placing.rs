@@ -190,7 +190,7 @@ impl Adapter {
     fn expect_pieces(&self, &Writing { inode, open, write, .. }: &Writing<'_>, start: u64, whole: &Bytes) {
         let (file, bytes_to_come) = (inode.file.clone(), (whole.len() - write.data.len()) as u64);
         let append = file.pages().pieces.begin(inode.id, write, start, bytes_to_come, Some(whole.clone()));
-        let (kernel, stake) = (self.cache.kernel.clone(), self.stake_job_of(write.thread));
+        let (kernel, stake) = (self.cache.kernel.clone(), self.stake_job_of(write.thread, inode.id));
         open.may_be_in_a_call.set(false);
         spawn(async move {
             file.pages().pieces.follow(&append, &*kernel).await;

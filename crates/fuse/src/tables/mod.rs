@@ -38,14 +38,16 @@ const INBOX: usize = LATE + LATE_MAX;
 
 /// The words in a record and the records in a table, in the order of the fields of [`Tables`]. Each later table takes its
 /// room from the last, which is spare. Older releases have it all as chunks, and never get that far.
-const SHAPES: [(usize, usize); 7] = [
+const SHAPES: [(usize, usize); 9] = [
     (inodes::WORDS, 1 << 24),
     (8, OPEN_MAX),
     (1, OPEN_MAX),
     (2, OPEN_MAX),
     (notes::WORDS, 1 << 19),
     (8, 1 << 24),
-    (1, 1 << 27),
+    (2, OPEN_MAX),
+    (2, OPEN_MAX),
+    (28, OPEN_MAX),
 ];
 
 /// A word of the header.
@@ -140,6 +142,10 @@ pub struct Tables {
     chunks: Table,
     /// The advisory locks that programs hold.
     pub(crate) locks: Table,
+    /// More words for each record of `handles`. See [`Table::beside`].
+    pub(crate) handles_annex: Table,
+    /// The same for `risks`.
+    pub(crate) risks_annex: Table,
     notes: RefCell<notes::Index>,
 }
 
@@ -179,16 +185,17 @@ impl Tables {
     pub fn open(memory: &'static [AtomicU64]) -> Option<Self> {
         let (header, shrink) = (Self::header_of(memory)?, Self::shrink_of(memory)?);
         let mut rest = &memory[HEADER_WORDS..];
-        let [inodes, handles, begun, risks, chunks, locks] = std::array::from_fn(|index| {
-            let (width, records) = SHAPES[index];
-            let words = rest.split_off(..width * (records >> shrink)).expect("the length was checked");
-            let table =
-                Table { header, used: &memory[COUNTS + index], words, width, vacant: RefCell::default() };
-            table.vacant.replace(table.used_records().filter(|record| record.get(0) == 0).collect());
-            table
-        });
+        let [inodes, handles, begun, risks, chunks, locks, handles_annex, risks_annex] =
+            std::array::from_fn(|index| {
+                let (width, records) = SHAPES[index];
+                let words = rest.split_off(..width * (records >> shrink)).expect("the length was checked");
+                let table =
+                    Table { header, used: &memory[COUNTS + index], words, width, vacant: RefCell::default() };
+                table.vacant.replace(table.used_records().filter(|record| record.get(0) == 0).collect());
+                table
+            });
         let notes = notes::Index::read(&chunks).into();
-        Some(Self { header, inodes, handles, begun, risks, chunks, locks, notes })
+        Some(Self { header, inodes, handles, begun, risks, chunks, locks, handles_annex, risks_annex, notes })
     }
 }
 
@@ -208,6 +215,12 @@ impl Table {
         };
         self.used.store(used as u64 + 1, Release);
         Record(words)
+    }
+
+    /// The record that has the same place here as `record` has in `table`. It may still have the words of an earlier one.
+    pub fn beside(&self, table: &Self, record: Record) -> Option<Record> {
+        let bytes = record.0.as_ptr().addr().checked_sub(table.words.as_ptr().addr())?;
+        self.words.chunks(self.width).nth(bytes / size_of_val(record.0)).map(Record)
     }
 
     pub fn remove(&self, record: Record) {

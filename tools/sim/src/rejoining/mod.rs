@@ -20,7 +20,7 @@ use allmend_env::sim::{self, Host, Sim};
 use allmend_env::{self as env, reached, sleep};
 use allmend_fs::{Config, Fs, Plan};
 use allmend_fuse::tables::Tables;
-use allmend_fuse::{Features, Holder, Jobs, Loss, Member, Precautions};
+use allmend_fuse::{Features, Holder, Jobs, Loser, Member, Precautions};
 use allmend_iscsi::{Disk, Options};
 use allmend_kernel_model::wire::InHeader;
 use allmend_kernel_model::{Kernel, Release, Settings};
@@ -247,10 +247,10 @@ impl Jobs for Barred {
         Member { thread, group: thread }
     }
 
-    fn bar(&self, losers: Vec<(Member, Loss)>) -> LocalBoxFuture<'_, Result<(), String>> {
+    fn end(&self, losers: Vec<Loser>) -> LocalBoxFuture<'_, Result<(), String>> {
         reached("a job was barred");
-        assert!(losers.iter().all(|(loser, _)| loser.thread != 0), "a loser is not known");
-        self.0.borrow_mut().extend(losers.iter().map(|(loser, _)| loser.thread));
+        assert!(losers.iter().all(|loser| loser.member.thread != 0), "a loser is not known");
+        self.0.borrow_mut().extend(losers.iter().map(|loser| loser.member.thread));
         Box::pin(ready(Ok(())))
     }
 

@@ -12,7 +12,7 @@ use allmend_env::now;
 use rustix::io::Errno;
 
 use super::begun::Mark;
-use super::{Phase, Succession};
+use super::{Loser, Loss, Phase, Succession};
 use crate::calls::{Adapter, Answer};
 use crate::protocol::abi::{CopyIn, Opcode, TRANSFER_LOCK_OWNER, TransferIn, WRITE_CACHE};
 use crate::protocol::reply::Reply;
@@ -284,18 +284,29 @@ impl Adapter {
             // The error may be the first sign of a fence.
             _ = Box::pin(self.fs.cluster().restate()).await;
         }
+        if let Some(write) = half_made
+            && matches!(answer, Err(Errno::IO))
+            && self.fs.expect_not_stopped().is_ok()
+        {
+            Box::pin(self.leave_in_doubt(opcode, request, write)).await;
+        }
         match self.fs.expect_not_stopped() {
             Err(_) if self.is_serving() => pending().await,
             // No successor follows a node that is leaving, and the change may not be durable.
             Err(_) if kind == Kind::Change => Err(Errno::IO),
-            _ => answer.inspect_err(|errno| {
-                if let Some(write) = half_made.filter(|_| *errno == Errno::IO) {
-                    let thread = request.header.thread;
-                    tracing::warn!("the {opcode:?} of thread {thread} fails, since the last node may or may not have made it");
-                    succession.jobs.leave_in_doubt(thread, write);
-                }
-            }),
+            _ => answer,
         }
+    }
+
+    /// For a `request` that fails since the last node may or may not have carried it out.
+    async fn leave_in_doubt(&self, opcode: Opcode, request: &Request, write: Option<TransferIn>) {
+        let (jobs, thread) = (&self.succession().jobs, request.header.thread);
+        let reason = format!("has a {opcode:?} that the last node may or may not have made");
+        if self.interrupts.is_abandoned(request) || !jobs.cannot_bear_doubt(thread, write) {
+            return tracing::warn!("thread {thread} {reason}, and that fails");
+        }
+        let (member, reason) = (jobs.member(thread), self.with_path(&reason, request.inode()));
+        _ = jobs.end(vec![Loser { member, known_at: now(), loss: Loss::Work, reason }]).await;
     }
 
     /// Notes all that `answer` makes true. The reply must follow in this turn.

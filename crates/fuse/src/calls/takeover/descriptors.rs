@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use allmend_env::{Instant, now};
 use allmend_fs::{FileId, READ, WRITE};
 use zerocopy::FromBytes;
 
@@ -28,6 +29,10 @@ const LOSSES: usize = 5;
 const LOCKER: usize = 6;
 /// The file's `mtime` when it was opened.
 const MODIFIED: usize = 7;
+
+/// The words of its annex: when [`OPENER`] and [`LOCKER`] called, or an earlier time.
+const OPENED_AT: usize = 0;
+const LOCKED_AT: usize = 1;
 
 /// A directory has no other flags. An NFS server has opened this one for a listing.
 pub(super) const IS_SERVED: u32 = libc::O_PATH as u32;
@@ -141,6 +146,19 @@ pub fn lockers(tables: &crate::tables::Tables) -> rustc_hash::FxHashSet<u32> {
 }
 
 impl Succession {
+    /// When the opener and the last locker of `descriptor` were known to have their ids.
+    pub(super) fn times_of(&self, descriptor: Descriptor) -> [Instant; 2] {
+        let annex = self.tables.handles_annex.beside(&self.tables.handles, descriptor.0);
+        [OPENED_AT, LOCKED_AT].map(|word| Instant::from_nanos(annex.map_or(0, |it| it.get(word))))
+    }
+
+    fn note_time(&self, record: Record, word: usize) {
+        self.tables
+            .handles_annex
+            .beside(&self.tables.handles, record)
+            .inspect(|it| it.set(word, now().as_nanos()));
+    }
+
     /// Must come before any record of who depends on a write is taken out, since that write may have been dropped.
     pub(super) fn note_dropped_writes(&self, fs: &allmend_fs::Fs) {
         if self.losses_told.replace(fs.losses_told()) != fs.losses_told() {
@@ -170,8 +188,8 @@ impl Succession {
         self.descriptors.borrow().get(&handle).map(|it| it.inode())
     }
 
-    pub(super) fn openers_of(&self, inode: &Inode) -> Vec<Member> {
-        self.descriptors.borrow().values().filter(|it| it.inode() == inode.id).map(|it| it.opener()).collect()
+    pub(super) fn descriptors_of(&self, inode: &Inode) -> Vec<Descriptor> {
+        self.descriptors.borrow().values().filter(|it| it.inode() == inode.id).copied().collect()
     }
 
     pub(super) fn remove_descriptor(&self, handle: u64) {
@@ -234,9 +252,9 @@ impl Adapter {
             }
             (_, Ok(Reply::Created(_, opened)), _) => opened.handle,
             (Opcode::Release | Opcode::Releasedir, _, Some(handle)) => {
-                let opener = succession.descriptors.borrow().get(&handle).map(|it| it.opener());
-                if let Some((inode, opener)) = inode.zip(opener) {
-                    self.record_stores_seen(inode, opener);
+                let descriptor = succession.descriptors.borrow().get(&handle).copied();
+                if let Some((inode, descriptor)) = inode.zip(descriptor) {
+                    self.record_stores_seen(inode, descriptor);
                 }
                 inode.inspect(|it| _ = succession.lockers.borrow_mut().remove(&(it.file.id, handle)));
                 return succession.remove_descriptor(handle);
@@ -249,6 +267,7 @@ impl Adapter {
                 let holds = self.fs.holds_locks(&open.handle);
                 if holds && matches!(opcode, Opcode::Setlk | Opcode::Setlkw) && answer.is_ok() {
                     record.set(LOCKER, caller());
+                    succession.note_time(record, LOCKED_AT);
                 }
                 if holds {
                     record.set(FLAGS, record.get(FLAGS) | HAS_LOCKS);
@@ -291,6 +310,7 @@ impl Adapter {
         let words =
             [opened, inode.id.0, flags, opener, unique, losses, opener, modified(&inode.attributes.told())];
         let record = succession.tables.handles.add(&words);
+        succession.note_time(record, OPENED_AT);
         succession.descriptors.borrow_mut().insert(opened, Descriptor(record));
         succession.watch_for_stores(Descriptor(record));
     }

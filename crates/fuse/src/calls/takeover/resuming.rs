@@ -1,7 +1,7 @@
 //! Going on with a kernel that an earlier process has served.
 //!
 //! No program is answered until the kernel doubts all that it was told, has lost every page, and has each open file's
-//! size; and until every job is barred that may have lost something.
+//! size; and until every job is killed and barred that may have lost something.
 //!
 //! A page belongs to an inode and not to a job, and a store to it asks nobody. So an inode whose pages a barred job can
 //! dirty, or that may have shown wrong bytes, is *disowned*: the node forgets it. Its fills and write-backs fail from
@@ -19,7 +19,6 @@ use futures::{StreamExt, stream};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::descriptors::{Descriptor, open_inodes};
-use super::risks::Stake;
 use super::verdict::{LOST_STORES, Verdict};
 use super::{Phase, RESENT, Succession};
 use crate::cache::inodes::Inode;
@@ -66,7 +65,7 @@ impl Adapter {
         }
     }
 
-    /// Makes the kernel safe to serve, and bars the jobs that have lost something. `unanswered` has the numbers of all
+    /// Makes the kernel safe to serve, and ends the jobs that have lost something. `unanswered` has the numbers of all
     /// the requests that an earlier process had read, and perhaps others. None has sent a reply since `ended_by`.
     ///
     /// It fails, with the reason, if the mount cannot go on. Otherwise [`Adapter::begin_serving`] must follow.
@@ -98,7 +97,7 @@ impl Adapter {
         let mut verdict = Verdict::default();
         let risks = Vec::from_iter(tables.risks.records());
         if header.get(Field::IsOrderly) == 0 {
-            risks.iter().for_each(|it| verdict.lose_stake(succession, Stake::of(*it)));
+            risks.iter().for_each(|it| verdict.lose_stake(succession, *it));
         }
         self.reopen_all(succession, &open, &mut verdict).await?;
         // A program may be using it without a descriptor. See `removed`.
@@ -110,7 +109,7 @@ impl Adapter {
         };
         stream::iter(nameless).for_each_concurrent(AT_ONCE, keep).await;
         for descriptor in self.take_locks_back(succession).await.map_err(|error| error.to_string())? {
-            verdict.lose_locks(descriptor);
+            verdict.lose_locks(succession, descriptor);
         }
         self.pass_verdict(succession, &open, &mut verdict).await?;
         risks.into_iter().for_each(|record| tables.risks.remove(record));
@@ -188,7 +187,7 @@ impl Adapter {
                 // It has been freed, or is damaged. Each call on it fails, which is no silent loss.
                 Err(_) => (had_pages && !went_in_time(id)).then_some(STALE),
             };
-            verdict.lose_inode(id, &open[&id], loss);
+            verdict.lose_inode(succession, id, &open[&id], loss);
         }
         Ok(())
     }
