@@ -104,3 +104,23 @@ fn so_does_a_node_that_is_alone() {
     job.expect(&["job: done"]);
     rig.finish();
 }
+
+#[test]
+fn a_lock_that_was_counted_from_a_hidden_end_is_refused() {
+    let rig = Rig::new(&[]);
+    rig.put("index", "0123456789");
+    let job = rig.job(
+        "fd = os.open('index', os.O_RDONLY); os.read(fd, 1); pause()
+import ctypes; status = (ctypes.c_uint64 * 32)()
+while ctypes.CDLL(None).statx(fd, b'', 0x5000, 0x200, status) or status[5] == 10: time.sleep(0.005)
+say('at call')
+for _ in range(2): attempt('lock', lambda: fcntl.lockf(fd, fcntl.LOCK_SH, 1, -1, os.SEEK_END))
+pause('locked')",
+    );
+    rig.replace_node(Fault::Kill, || job.go_until_asleep_in(&["request_wait_answer", "fuse_"]));
+    job.wait_for_log("at locked");
+    assert_eq!(rival(&rig, 1, "index", "fcntl.lockf(fd, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 9)"), "EAGAIN");
+    job.go("locked");
+    job.expect(&["lock: ENOLCK", "lock: None"]);
+    rig.finish();
+}

@@ -95,6 +95,9 @@ impl Adapter {
             0 => (Locker::Fcntl(owner), bytes_of(&lock)),
             _ => (Locker::Flock(owner), Claim::WHOLE_FILE),
         };
+        if self.may_count_from_hidden_end(request.inode(), bytes.start) {
+            return Err(Errno::NOLCK);
+        }
         let (thread, is_held) =
             (request.header.thread, self.fs.holds_write_lock(&open.handle, locker, &bytes));
         let mode = match lock.kind {

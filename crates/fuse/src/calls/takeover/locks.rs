@@ -13,6 +13,8 @@ use super::descriptors::Descriptor;
 use super::resuming::AT_ONCE;
 use crate::cache::inodes::Inode;
 use crate::calls::Adapter;
+use crate::kernel::LAST_SIZE;
+use crate::protocol::abi;
 use crate::tables::{Note, Record, Tables};
 
 /// A lock's handle, the flags below, its owner, its start and end, and its process and user. The next word of its record
@@ -21,6 +23,11 @@ type Words = [u64; 6];
 
 const IS_FLOCK: u64 = 1;
 const IS_EXCLUSIVE: u64 = 2;
+
+/// A lock is near a hidden end within this many bytes and its file's size, of which only so much counts. Some programs lock
+/// bytes that they choose by a hash, so the range must stay narrow.
+const NEAR_HIDDEN_END: u64 = 1 << 40;
+const SIZE_COUNTED_MAX: u64 = 1 << 50;
 
 fn to_words(handle: u64, claim: &Claim) -> Words {
     let (kind, owner) = match claim.locker {
@@ -93,6 +100,14 @@ fn note_holders(tables: &Tables, nodes: &[NodeId]) {
 }
 
 impl Adapter {
+    /// Whether the kernel may have counted the `start` of a lock from the size that hid the end of `inode` between two nodes.
+    /// The request does not say so, and the bytes that its caller meant cannot be told.
+    pub(in crate::calls) fn may_count_from_hidden_end(&self, inode: abi::NodeId, start: u64) -> bool {
+        let size = || self.inode(inode).map_or(0, |it| it.attributes.told().size).min(SIZE_COUNTED_MAX);
+        self.succession.get().is_some_and(|it| it.inherited_open.contains(&inode))
+            && start.abs_diff(LAST_SIZE) <= NEAR_HIDDEN_END + size()
+    }
+
     /// Puts this node's locks in place of its predecessor's, and keeps them up to date. A crash in between loses them.
     pub(super) fn record_locks(&self, succession: &Succession) {
         let tables = &succession.tables;

@@ -80,6 +80,8 @@ pub struct Succession {
     change: Notify,
     /// How many calls have been let in and have not been answered.
     working: Cell<usize>,
+    /// The inodes that were open when this node came, and whose ends may have been hidden.
+    inherited_open: rustc_hash::FxHashSet<crate::protocol::abi::NodeId>,
     risks: Risks,
     locks: Rc<locks::LockRecords>,
     patience: patience::Patience,
@@ -118,6 +120,7 @@ impl Adapter {
     #[allmend_env::boxed]
     pub async fn keep_tables(&self, tables: Rc<Tables>, jobs: Box<dyn Jobs>, precautions: Precautions) {
         let succession = Rc::new(Succession {
+            inherited_open: open_inodes(&tables),
             locks: locks::LockRecords::new(tables.clone()),
             tables,
             jobs,
