@@ -132,3 +132,19 @@ fd = os.open('big', os.O_WRONLY); volume = os.statvfs('.')";
     interrupt(&rig, (open, call), "fuse.allocate.after_change hold", "").expect(&["call: ENOSPC"]);
     rig.finish();
 }
+
+#[test]
+fn an_attribute_or_an_unnamed_file_is_made_once_whether_or_not_it_had_landed() {
+    for step in ["journal.commit.before_write hold", "journal.commit.after_write hold"] {
+        let rig = Rig::new(&[]);
+        rig.shell("touch 0/f");
+        for (call, outcome) in [
+            ("os.setxattr('f', 'user.a', b'x', os.XATTR_CREATE) or os.listxattr('f')", "call: ['user.a']"),
+            ("os.removexattr('f', 'user.a') or os.listxattr('f')", "call: []"),
+            ("os.write(os.open('.', os.O_TMPFILE | os.O_RDWR), b'new')", "call: 3"),
+        ] {
+            interrupt(&rig, ("", call), step, "").expect(&[outcome]);
+        }
+        rig.finish();
+    }
+}

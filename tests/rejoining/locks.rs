@@ -124,3 +124,16 @@ pause('locked')",
     job.expect(&["lock: ENOLCK", "lock: None"]);
     rig.finish();
 }
+
+#[test]
+fn a_kill_in_an_upgrade_leaves_nothing_with_the_trustees() {
+    let rig = Rig::new(&[]);
+    let job = holder(&rig, "lock", EXCLUSIVE);
+    rig.set_failpoints("fuse.handover.entrusted hold");
+    rig.node(0).signal(crate::common::Signal::HUP);
+    rig.node(0).wait_for_failpoint("fuse.handover.entrusted");
+    rig.renew(Fault::Kill);
+    job.expect(&["job: done"]);
+    rig.shell("flock -w 15 1/lock true");
+    rig.finish();
+}

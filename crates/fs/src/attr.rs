@@ -117,7 +117,7 @@ impl Fs {
             },
         };
         // A directory that is busy with other nodes' changes is not kept locked while they become durable.
-        let is_busy = !self.journal.is_durable(locked.rests_on.get());
+        let is_busy = !self.journal.is_durable(self.needed_to_show(&locked));
         Ok((self.attr(&locked), (!is_busy).then_some(locked)))
     }
 

@@ -159,6 +159,17 @@ pub(crate) fn landed() -> Option<Renamed> {
     })?
 }
 
+/// Whether an earlier node has made the running call's change of `inode`, which is as that has left it.
+pub(crate) fn has_changed(inode: &Inode) -> bool {
+    let has = |log: &Log| match &*log.deed.borrow() {
+        Deed::Changed(file, states, _) => {
+            log.is_repeated.get() && *file == inode.id && states.last() == Some(&State::of(inode))
+        }
+        _ => false,
+    };
+    interrupt::with_log(has) == Some(true)
+}
+
 /// Where an earlier node has begun to put the running call's write.
 pub(crate) fn earlier_offset() -> Option<u64> {
     interrupt::with_log(|log| log.place.get().filter(|_| log.is_repeated.get()))?.map(|(offset, _)| offset)

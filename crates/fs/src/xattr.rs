@@ -203,7 +203,10 @@ impl Fs {
             let mut edit = Edit::new(self, &locked, space);
             locked.lacks_capabilities.set(false);
             locked.acl.take();
-            change(&mut edit, &old).await?;
+            match change(&mut edit, &old).await {
+                Err(Error::Exists | Error::NoAttribute) if crate::deed::has_changed(&locked) => return Ok(()),
+                changed => changed?,
+            }
             if file.is_directory() {
                 Box::pin(edit.note_opening(self, &old)).await?;
             }

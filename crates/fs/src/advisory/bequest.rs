@@ -46,17 +46,19 @@ impl Fs {
     /// caller names each handle by a number of its own. No lock may be taken or ended from now on, and an unmount must
     /// follow, or else [`Fs::revoke`]. If it fails, nothing has changed. It must be polled to its end.
     pub async fn bequeath(&self, handles: impl IntoIterator<Item = (u64, &Handle)>) -> Result<Bequest> {
-        self.bequeath_within(PUTTING_OFF_MAX, handles).await?.ok_or(Error::NoTrustee)
+        self.bequeath_within(PUTTING_OFF_MAX, random(), handles).await?.ok_or(Error::NoTrustee)
     }
 
     /// The same, but `None` if it takes longer than `patience`. Nothing has changed then, and it may be tried again.
+    /// The `id` must be random. If the node dies meanwhile, its successor needs that to [dissolve](Fs::dissolve) the trusts.
     pub async fn bequeath_within(
         &self,
         patience: Duration,
+        id: u64,
         handles: impl IntoIterator<Item = (u64, &Handle)>,
     ) -> Result<Option<Bequest>> {
         let mut bequest = Bequest {
-            estate: self.estate(handles)?,
+            estate: self.estate(id, handles)?,
             trustees: Vec::new(),
             admissions: None,
             calm_among: self.others_if_calm(),
@@ -75,6 +77,12 @@ impl Fs {
         _ = self.end_trusts(bequest).await;
         self.advisory.trusts.accepting.set(Accepting::Anyones);
         self.orphans.spared.is_in_transit.set(false);
+    }
+
+    /// Ends the trusts with this `id`, whoever has them.
+    pub async fn dissolve(&self, id: u64) {
+        let others = self.members().into_iter().filter(|node| *node != self.cluster.me());
+        join_all(others.map(|node| self.ask::<bool>(node, END_TRUST, &id))).await;
     }
 
     /// Takes up a predecessor's locks. `handle` gives this node's handle for each of that one's numbers, if its file
@@ -126,7 +134,7 @@ impl Fs {
         self.orphans.spared.end_transit(self.cluster.me());
     }
 
-    fn estate<'a>(&self, handles: impl IntoIterator<Item = (u64, &'a Handle)>) -> Result<Estate> {
+    fn estate<'a>(&self, id: u64, handles: impl IntoIterator<Item = (u64, &'a Handle)>) -> Result<Estate> {
         let by_ticket = |(number, handle): (u64, &Handle)| Some((handle.locking.get()?.ticket(), number));
         let numbers = FxHashMap::from_iter(handles.into_iter().filter_map(by_ticket));
         let mut locked = Vec::new();
@@ -135,7 +143,7 @@ impl Fs {
             let claims = claims.collect::<Option<_>>().ok_or(Error::Invalid)?;
             locked.push(LockedFile { file, is_wal_index: *is_wal_index, claims });
         }
-        Ok(Estate { id: random(), open: self.open_files.borrow().keys().copied().collect(), locked })
+        Ok(Estate { id, open: self.open_files.borrow().keys().copied().collect(), locked })
     }
 
     /// Finds trustees, and returns once this node is nobody's.

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_cluster::Standing;
-use allmend_env::{failpoint, pause_for, reached, sleep, spawn};
+use allmend_env::{failpoint, pause_for, reached, sleep, spawn, timeout};
 use allmend_format::{FileId, NodeId};
 use allmend_locks::{Mode, Pin};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -83,6 +83,8 @@ struct Trust {
     /// Each table with whether its file is a WAL index.
     tables: FxHashMap<FileId, (Table, bool)>,
     open: FxHashSet<FileId>,
+    /// Set once an extender has waited for [`EXTENDER_WAIT_MAX`], so that no other needs to.
+    is_outwaited: Cell<bool>,
     /// Set once all were taken while their node still had its own.
     pins: RefCell<Option<Vec<Pin>>>,
 }
@@ -171,8 +173,8 @@ impl Fs {
         let Some(_turn) = self.background_turn().filter(|_| is_welcome) else { return false };
         let tables = estate.locked.iter().map(|it| (it.file, (it.table(), it.is_wal_index))).collect();
         let open = estate.open.iter().copied().collect();
-        let (running, pins) = Default::default();
-        let (id, trust) = (estate.id, Rc::new(Trust { from, running, tables, open, pins }));
+        let (running, is_outwaited, pins) = Default::default();
+        let (id, trust) = (estate.id, Rc::new(Trust { from, running, tables, open, is_outwaited, pins }));
         trusts.held.borrow_mut().insert(id, trust.clone());
 
         let (pins, ()) = futures::future::join(self.pin_estate(&estate), self.find_programs(&trust)).await;
@@ -212,20 +214,23 @@ impl Fs {
         let held = &self.advisory.trusts.held;
         let with_file = || {
             Vec::from_iter(
-                held.borrow().iter().filter(|(_, it)| it.open.contains(&file)).map(|(id, it)| (*id, it.from)),
+                held.borrow()
+                    .iter()
+                    .filter(|(_, it)| it.open.contains(&file))
+                    .map(|(id, it)| (*id, it.clone())),
             )
         };
-        for (id, from) in with_file().into_iter().filter(|(_, from)| *from != extender) {
+        for (id, trust) in with_file().into_iter().filter(|(_, it)| it.from != extender) {
             let ended = async {
-                while held.borrow().contains_key(&id) {
+                while held.borrow().contains_key(&id) && !trust.is_outwaited.get() {
                     sleep(POLL).await;
                 }
             };
             let news = (file, size);
             tokio::select! {
                 biased;
-                () = pause_for(EXTENDER_WAIT_MAX, ended) => {}
-                Ok(true) = self.ask::<bool>(from, EXTENDED, &news) => {}
+                waited = timeout(EXTENDER_WAIT_MAX, ended) => trust.is_outwaited.update(|was| was || waited.is_err()),
+                Ok(true) = self.ask::<bool>(trust.from, EXTENDED, &news) => {}
             }
         }
         !with_file().is_empty()

@@ -26,7 +26,7 @@ impl Adapter {
     /// Whether such a change can succeed before it is durable.
     pub(super) fn may_leave_to_close(&self, opcode: Opcode) -> bool {
         use Opcode::*;
-        opcode == Tmpfile || matches!(opcode, Write | Copy | Create) && !self.confirms_everything()
+        matches!(opcode, Write | Copy | Create | Tmpfile) && !self.confirms_everything()
     }
 
     /// Must follow every change that no close will confirm.

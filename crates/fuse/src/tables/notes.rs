@@ -31,6 +31,8 @@ pub enum Note {
     Barred,
     /// The advisory locks that other nodes hold in trust.
     Bequest,
+    /// The id of those, from before other nodes are asked to hold them until that note is written.
+    Estate,
     /// The node whose advisory locks are in their table, and those that have tried to take them up.
     LockHolders,
     /// The closes that have ended locks while no node served.
@@ -53,6 +55,7 @@ impl Note {
             Self::Closes => 3,
             Self::Strays => 8,
             Self::Renamed => 10,
+            Self::Estate => 12,
             Self::LockHolders => 11,
             Self::Request(unique) => Self::FIRST_REQUEST + unique,
         }

@@ -336,7 +336,7 @@ impl Fs {
         let answer =
             async |provisional: &Provisional<'_>| match self.consult(provisional, file, question).await? {
                 Consulted::Here(locked) => {
-                    let is_durable = self.journal.is_durable(locked.rests_on.get());
+                    let is_durable = self.journal.is_durable(self.needed_to_show(&locked));
                     Ok((question.answer(self, &locked).await?, is_durable.then(|| locked.inode.clone())))
                 }
                 Consulted::There(answer) => Ok((answer, None)),

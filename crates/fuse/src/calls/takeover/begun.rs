@@ -58,7 +58,8 @@ impl Adapter {
             mark.set(Some(own));
         });
         let mut may_be_made = false;
-        if let Some(Mark(_, deed)) = inherited {
+        // Nobody can have seen an unnamed file that an earlier node has made, and the sweep frees it.
+        if let Some(Mark(_, deed)) = inherited.filter(|_| opcode != Opcode::Tmpfile) {
             may_be_made = Box::pin(self.fs.resume(&deed.get())).await.or(Err(Errno::IO))?;
         }
         let only_reserves = opcode == Opcode::Fallocate

@@ -27,12 +27,13 @@ const IN_A_STEP: usize = 8;
 const STEP: Duration = Duration::from_millis(20);
 
 impl Adapter {
-    /// Brings the directories that `getcwd` shows to where they are now, since that asks nobody.
+    /// Brings the directories that `getcwd` shows to where they are now, since that asks nobody. An open one is an `fchdir` away.
     pub(super) async fn follow_working_directories(&self, succession: &Succession) {
         let numbers = FxHashSet::from_iter(succession.jobs.working_directories().await.into_iter().flatten());
         let mut shown = BTreeMap::new();
         let all = self.cache.inodes.borrow().all();
-        for inode in all.into_iter().filter(|inode| numbers.contains(&inode.file.id.block().0)) {
+        let is_shown = |it: &Rc<Inode>| it.opens.get() > 0 || numbers.contains(&it.file.id.block().0);
+        for inode in all.into_iter().filter(is_shown) {
             let mut next = Some(inode);
             while let Some(inode) = next.filter(|it| can_move(it) && !shown.contains_key(&it.id.0))
                 && let Some((parent, _)) = inode.name()

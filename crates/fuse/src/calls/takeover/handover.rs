@@ -146,8 +146,14 @@ impl Adapter {
     async fn bequeath(&self, succession: &Succession, end: Instant) -> allmend_fs::Result<bool> {
         let (tables, open) = (&succession.tables, self.open_by_number(succession));
         let handles = open.iter().map(|(number, file)| (*number, &file.handle));
-        let Some(bequest) = self.fs.bequeath_within(end - now(), handles).await? else { return Ok(false) };
+        let id: u64 = allmend_env::random();
+        tables.write_note(Note::Estate, &id.to_ne_bytes());
+        let Some(bequest) = self.fs.bequeath_within(end - now(), id, handles).await? else {
+            return Ok(false);
+        };
+        failpoint("fuse.handover.entrusted").await;
         tables.write_note(Note::Bequest, &serde_json::to_vec(&bequest).expect("it has no map"));
+        tables.write_note(Note::Estate, &[]);
         failpoint("fuse.handover.bequeathed").await;
         for inode in self.cache.inodes.borrow().all().iter().filter(|it| !it.file.may_lack_write_backs()) {
             inode.record.inspect(|record| record.set_pages(None));

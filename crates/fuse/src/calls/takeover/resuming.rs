@@ -138,6 +138,10 @@ impl Adapter {
         succession.tables.header.set(Field::PagesWentInTime, 0);
         succession.tables.header.set(Field::IsOrderly, 0);
         self.record_locks(succession);
+        if let Ok(id) = succession.tables.note(Note::Estate).try_into().map(u64::from_ne_bytes) {
+            let fs = self.fs.clone();
+            spawn(async move { fs.dissolve(id).await });
+        }
         succession.tables.write_note(Note::Bequest, &[]);
         spawn(self.this.upgrade().expect("it is in use").catch_up_on_all());
         if self.has_locks_or_stores() {

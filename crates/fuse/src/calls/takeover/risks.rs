@@ -294,6 +294,12 @@ impl Succession {
     }
 }
 
+/// The file system shows such a request nothing of a directory that is not durable.
+fn is_part_of_walks(opcode: Opcode) -> bool {
+    use Opcode::*;
+    matches!(opcode, Lookup | Getattr | Statx | Getxattr | Access | Opendir)
+}
+
 impl Adapter {
     /// Enters the job of `thread`, if the mount outlives its node. The result takes it out again.
     pub(in crate::calls) fn stake_job_of(&self, thread: u32, inode: NodeId) -> Option<impl FnOnce() + use<>> {
@@ -345,6 +351,7 @@ impl Adapter {
                     succession.clear_confirmed(&self.fs, file);
                     None
                 }
+                _ if file.is_directory() && is_part_of_walks(opcode) => None,
                 _ => self.fs.unconfirmed(file),
             };
             // Such a change may lie in other files too.
