@@ -15,6 +15,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [read-gate](decisions/read-gate.md): fanotify holds up the reads that a silent node's kernel would answer by itself.
 - [slot-protocol](decisions/slot-protocol.md): a lobby of heartbeats, for recoverers that have no slot yet.
 - [rejoining](decisions/rejoining.md): a mount that outlives its node: the model's rules, what a job is, and what keeps jobs from failing.
+- [giving-locks-back](decisions/giving-locks-back.md): how a successor proves that nobody has missed a dead node's advisory locks.
 - [file-handles](decisions/file-handles.md): node ids that lead to their files on every node, and what it took for ids to come back.
 - [gateways](decisions/gateways.md): NFS-Ganesha and Samba on a node that can die, listings while jobs publish, 32-bit programs and `updatedb`.
 - [after-a-fault](decisions/after-a-fault.md): where the waits go, a successor's first seconds, and why jobs are still barred.
@@ -276,6 +277,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A fenced node answered an unlock](bugs/a-fenced-node-answered-an-unlock.md)
 - [A job went on without the lock or the stores that it had inherited](bugs/a-job-outlived-an-inherited-lock.md)
 - [A barred script's `su` went on without the lock](bugs/a-barred-scripts-su-went-on.md)
+- [Five false failures and answers at a takeover](bugs/false-failures-at-a-takeover.md)
 - [A job was barred for a lock that it had let go](bugs/a-released-lock-barred-its-job.md)
 - [A node that had just stopped read around its own write](bugs/a-stopped-node-read-around-its-own-write.md)
 - [A punch stored a garbled read, and gave it a checksum](bugs/a-punch-stored-a-garbled-read.md)

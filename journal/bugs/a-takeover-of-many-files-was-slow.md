@@ -12,11 +12,16 @@ Each of those calls also opens the root. Its release names no thread, so it was 
 
 The node's own releases are answered at once. Programs wait 2 s at most for the sizes of the files that have no writer, and the rest follow while they run.
 
+## A lock from the hidden end
+
+A lock from `SEEK_END` was counted from the size that hides the end, so two nodes held conflicting locks. The request has only the sum. So a lock that starts near 4 EiB now gets `ENOLCK`, in a file that was open at the takeover.
+The range is narrow, since some programs choose their bytes by a hash. The test is `a_lock_that_was_counted_from_a_hidden_end_is_refused`.
+
 ## What is left
 
 Every file is still opened again before any call is answered. With 100,000, a bystander waited 33 s, in a development build on an overloaded machine. No release build was timed.
-Until its size is back, `statx` with `AT_STATX_DONT_SYNC` shows 4 EiB, and a lock that counts from the end goes by that.
-Neither asks the node, and the only other choice is [a false end of file](a-false-end-between-two-nodes.md).
+Until its size is back, `statx` with `AT_STATX_DONT_SYNC` shows 4 EiB.
+That does not ask the node, and the only other choice is [a false end of file](a-false-end-between-two-nodes.md).
 
 ## Tests
 

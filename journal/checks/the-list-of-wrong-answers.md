@@ -29,7 +29,7 @@ shows that only a change to Linux, Ganesha or Samba, or a power switch, can help
 
 | Line | Bug | End | How, and the test |
 |--:|---|---|---|
-| | [a-barred-scripts-su-went-on](../bugs/a-barred-scripts-su-went-on.md) | open | |
+| | [a-barred-scripts-su-went-on](../bugs/a-barred-scripts-su-went-on.md) | fixed: the script is killed | `no_step_outlives_its_scripts_lock`, and `…_in_another_control_group` |
 
 ## An overlay's upper layer
 
@@ -49,7 +49,7 @@ shows that only a change to Linux, Ganesha or Samba, or a power switch, can help
 | 91 | [pages-stay-behind-a-busy-one](../bugs/pages-stay-behind-a-busy-one.md) | open | |
 | 92 | [a-thread-that-runs-late-undoes-news](../bugs/a-thread-that-runs-late-undoes-news.md) | open | |
 | 94 | [a-seek-found-the-hidden-end](../bugs/a-seek-found-the-hidden-end.md) | open | |
-| 100 | [a-takeover-of-many-files-was-slow](../bugs/a-takeover-of-many-files-was-slow.md) | open | |
+| 100 | [a-takeover-of-many-files-was-slow](../bugs/a-takeover-of-many-files-was-slow.md) | the lock is refused with `ENOLCK`; `AT_STATX_DONT_SYNC` can still show 4 EiB | `a_lock_that_was_counted_from_a_hidden_end_is_refused` |
 | 101 | [a-false-end-between-two-nodes](../bugs/a-false-end-between-two-nodes.md) | open | |
 | 154 | [pages-of-a-dead-node](../decisions/pages-of-a-dead-node.md) | open | |
 

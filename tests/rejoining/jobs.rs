@@ -129,8 +129,10 @@ fn no_step_outlives_its_scripts_lock() {
 }
 
 #[test]
-#[ignore = "it makes a control group, so it is for a guest"]
 fn no_step_outlives_its_scripts_lock_in_another_control_group() {
+    if std::env::var_os("ALLMEND_TEST_GUEST").is_none() {
+        return eprintln!("skipped: it makes a control group, so it runs only in a guest");
+    }
     let rig = Rig::new(&[]);
     rig.shell("mkdir ../groups; mount -t cgroup2 none ../groups; mkdir ../groups/allmend-step");
     lose_a_scripts_lock(&rig, &format!("echo $$ > {}/groups/allmend-step/cgroup.procs", rig.dir().display()));

@@ -160,7 +160,7 @@ ending(child(lambda: attempt('next', lambda: put('done'))))"
 
 #[test]
 fn a_script_is_killed_whose_step_had_begun_to_exit_with_lost_stores() {
-    let rig = Rig::with_writable_mappings();
+    let rig = Rig::with_writable_mappings(&[]);
     rig.put("frame", "old");
     let script = rig.job(
         "step = child(lambda: (pages := mmap.mmap(os.open('frame', os.O_RDWR), 0), pages.write(b'new'), pause()))

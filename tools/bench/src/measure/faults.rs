@@ -84,11 +84,6 @@ fn hit(
         }
         return victims.iter().zip(lives).try_for_each(|(&node, lives)| {
             cluster.wait_for_successor(node, lives)?;
-            // The bench is one job, and cannot be started again. So a mount that has barred it is replaced.
-            if cluster.nodes[node].log().contains(" of process group ") {
-                cluster.restart(node)?;
-                cluster.wait_for_mount(node)?;
-            }
             marker.mark("up", node)
         });
     }
