@@ -131,7 +131,7 @@ fn no_step_outlives_its_scripts_lock() {
 #[test]
 fn no_step_outlives_its_scripts_lock_in_another_control_group() {
     if std::env::var_os("ALLMEND_TEST_GUEST").is_none() {
-        return eprintln!("skipped: it makes a control group, so it runs only in a guest");
+        return allmend_env::skipped("it makes a control group, so it runs only in a guest");
     }
     let rig = Rig::new(&[]);
     rig.shell("mkdir ../groups; mount -t cgroup2 none ../groups; mkdir ../groups/allmend-step");
@@ -151,6 +151,7 @@ fn a_mount_outlives_the_job_that_has_started_it() {
             r#""$@" & until [ -e $0 ]; do sleep 0.05; done; flock $0 sh -c "echo locked $!; sleep 999"; echo status $?; wait"#;
         shell.args(["-c", text]).arg(rig.path(0, "lock")).arg(command.get_program()).args(command.get_args());
         shell.envs(command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        std::os::unix::process::CommandExt::process_group(&mut shell, 0);
         *command = shell;
     });
     script.wait_for_log("locked ");
@@ -361,7 +362,10 @@ fn the_mount_dies_if_a_loser_cannot_be_kept_from_it() {
         shell.as_raw_pid()
     ));
     let node = allmend_rig::child_of(shell).and_then(allmend_rig::child_of).unwrap();
-    rustix::process::kill_process(node, crate::common::Signal::KILL).unwrap();
+    let supervisor = allmend_rig::child_of(shell).unwrap();
+    rig.shell(&format!(
+        "kill -STOP {supervisor}; kill -9 {node}; flock 1/lost true; kill -CONT {supervisor}"
+    ));
     mount.wait_for_log("cannot be kept from the mount");
     mount.wait_for_log("exit 1");
     job.expect(&[]);

@@ -163,7 +163,7 @@ fn a_script_is_killed_whose_step_had_begun_to_exit_with_lost_stores() {
     let rig = Rig::with_writable_mappings(&[]);
     rig.put("frame", "old");
     let script = rig.job(
-        "step = child(lambda: (pages := mmap.mmap(os.open('frame', os.O_RDWR), 0), pages.write(b'new'), pause()))
+        "step = child(lambda: (pages := mmap.mmap(os.open('frame', os.O_RDWR), 0), pages.write(b'new'), pause(), os._exit(0)))
 while 'VmSize' in get(f'/proc/{step}/status'): time.sleep(0.005)
 say('at exit'); say(ending(step))",
     );
@@ -604,7 +604,8 @@ os.setsid(); pages.write(b'new'); pause(); attempt('daemon', lambda: put('done')
     wait_until("the worker to end", || {
         rig.shell("if umount ../merged 2> /dev/null; then printf gone; fi") == "gone"
     });
-    job.expect(&["daemon: EIO"]);
+    job.expect(&[]);
+    assert!(rig.node(0).log().contains("its job is killed"));
     rig.finish();
 }
 

@@ -138,13 +138,18 @@ fn a_successor_that_dies_half_way_leaves_the_next_all_it_needs() {
     let rig = Rig::new(&[]);
     rig.put("asset", "old");
     let innocent = rig.job("fd = os.open('asset', os.O_RDONLY); pause(); say(os.pread(fd, 9, 0))");
+    let keeper = rig.job("fcntl.flock(os.open('own', os.O_CREAT), fcntl.LOCK_EX); pause(); say(put('y'))");
     let locker = rig.job("fcntl.flock(os.open('asset', os.O_RDONLY), fcntl.LOCK_EX); pause(); attempt('put', lambda: put('x'))");
     let mount = rig.node(0);
-    rig.end_node(Fault::Kill, || mount.set_later_failpoints("fuse.takeover.judged stop"));
+    rig.end_node(Fault::Kill, || {
+        rig.shell("flock 1/asset true");
+        mount.set_later_failpoints("fuse.takeover.judged stop");
+    });
     mount.wait_for_failpoint("fuse.takeover.judged");
     rig.replace_node(Fault::Kill, || rig.put("asset", "new"));
     innocent.expect(&["b'new'"]);
-    locker.expect(&["put: EIO"]);
+    locker.expect_killed(&[]);
+    keeper.expect(&["done"]);
     rig.finish();
 }
 

@@ -150,6 +150,6 @@ ending(child(step)); ending(child(lambda: attempt('next', lambda: put('done'))))
     script.go("half");
     rig.node(0).wait_for_failpoint("mount.copies.long_request");
     rig.replace_node(Fault::Kill, || {});
-    script.expect(&["next: EIO"]);
+    script.expect_killed(&[]);
     rig.finish();
 }

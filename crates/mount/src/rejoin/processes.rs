@@ -68,12 +68,16 @@ impl Process {
         (starter.session == top.session || starter.only_waits()).then_some((top, starter))
     }
 
+    pub fn has_one_thread(&self) -> bool {
+        numbers_in(format!("/proc/{}/task", self.id)).count() == 1
+    }
+
     /// Whether it has one thread, which waits for its only child.
     fn only_waits(&self) -> bool {
         let function = String::from_utf8_lossy(&read(self.id, "wchan").unwrap_or_default()).into_owned();
         let children = read(self.id, &format!("task/{}/children", self.id)).unwrap_or_default();
         ["do_wait", "kernel_wait"].iter().any(|it| function.starts_with(it))
-            && numbers_in(format!("/proc/{}/task", self.id)).count() == 1
+            && self.has_one_thread()
             && children.iter().filter(|byte| **byte == b' ').count() <= 1
     }
 }

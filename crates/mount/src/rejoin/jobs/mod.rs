@@ -168,7 +168,8 @@ async fn process_if_same(loser: &Loser) -> Option<Process> {
 /// The process by which the group of `member` is a step of another job, and who loses what if that ends as if all were well.
 fn step_of(member: Member) -> Option<(Process, (Member, Loss))> {
     let (top, starter) = process_of(member)?.as_step()?;
-    let loss = if starter.session == top.session { Loss::Work } else { Loss::Child };
+    let loss =
+        if starter.session == top.session && starter.has_one_thread() { Loss::Work } else { Loss::Child };
     Some((top, (Member { thread: starter.id, group: starter.group }, loss)))
 }
 
