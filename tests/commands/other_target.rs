@@ -142,7 +142,7 @@ fn a_fileio_store_with_a_write_cache_is_refused_and_a_block_store_is_not() {
             "--slots",
             "2",
             "--chap-file",
-            &setting("ALLMEND_TEST_CACHED_CHAP"),
+            &setting("ALLMEND_TEST_CHAP"),
         ]);
         if is_fileio { made.expect_refusal("write_back=false") } else { drop(made.expect_success()) }
     }
