@@ -214,6 +214,7 @@ impl Fs {
         let unmount = async {
             self.outlast_trusts().await;
             self.all_unmapped().await;
+            Box::pin(self.file_fresh_notes()).await;
             self.turns.begin_leaving();
             let synced = self.sync().await;
             self.turns.outlast_background().await;

@@ -18,7 +18,6 @@
 
 mod bins;
 mod clocks;
-mod dating;
 mod expiry;
 mod filing;
 mod job;

@@ -148,7 +148,12 @@ impl Step<'_> {
         let latest = self.latest(&versions.removed).await?;
         let (mut occupant, mut restored) = (self.occupant(*at, name).await?, None);
         if let (None, Some((record, true))) = (occupant, latest) {
-            match self.put_back(record, *at, name, READ).await? {
+            let outcome =
+                match self.query.trusts_clocks || self.is_surely_latest(record, &versions.removed).await? {
+                    true => self.put_back(record, *at, name, READ).await?,
+                    false => Outcome::Left(Obstacle::Unordered),
+                };
+            match outcome {
                 Outcome::Restored(it) => (occupant, restored) = (Some(it.dir), Some(it)),
                 Outcome::Left(Obstacle::Exists) | Outcome::Gone => {
                     occupant = self.occupant(*at, name).await?
@@ -242,6 +247,17 @@ impl Step<'_> {
             }
         }
         Ok(None)
+    }
+
+    /// Whether one bin has filed `latest` after each of the other `versions`. Directories are merged, so their order is moot.
+    async fn is_surely_latest(self, latest: &Record, versions: &[Record]) -> Result<bool> {
+        let may_be_later = |other: &&Record| {
+            let (own, others) = (latest.removal.file, other.removal.file);
+            own != others
+                && !(own.is_directory() && others.is_directory())
+                && (other.bin != latest.bin || other.key > latest.key)
+        };
+        Ok(self.latest(&Vec::from_iter(versions.iter().filter(may_be_later).cloned())).await?.is_none())
     }
 
     /// What has `name`, if the caller may look.
