@@ -79,8 +79,8 @@ shows that only a change to Linux, Ganesha or Samba, or a power switch, can help
 
 | Line | Bug | End | How, and the test |
 |--:|---|---|---|
-| 86 | [the-table-and-its-copies-share-a-block](../bugs/the-table-and-its-copies-share-a-block.md) | open | |
-| 130 | [a-wrong-clock-restores-an-older-version](../bugs/a-wrong-clock-restores-an-older-version.md) | open | |
+| 86 | [the-table-and-its-copies-share-a-block](../bugs/the-table-and-its-copies-share-a-block.md) | fixed | By the feature `separate-copies`, and a blank copy is damage: `one_block_does_not_hold_the_table_and_its_copy`, `a_copy_that_stays_behind_is_not_believed_…`. |
+| 130 | [a-wrong-clock-restores-an-older-version](../bugs/a-wrong-clock-restores-an-older-version.md) | refused, in part | A restore compares no clocks unless told to: `a_restore_chooses_between_two_nodes_removals_only_if_…`. **Open:** a node with a wrong clock that dies within moments of a removal. |
 | 139 | [fsync-confirmed-a-write-that-died-with-its-node](../bugs/fsync-confirmed-a-write-that-died-with-its-node.md) | open | |
 
 ## Linux, Ganesha and Samba

@@ -63,6 +63,8 @@ pub enum Feature {
     StrongSums,
     /// Everybody keeps a copy of the table of bad sectors up to date, and both have been written.
     TableCopy,
+    /// Each of that copy's two places has a block to itself, at the end of the spares.
+    SeparateCopies,
 }
 
 /// What there is to know of a [`Feature`].
@@ -93,6 +95,7 @@ impl Feature {
         Self::Trash,
         Self::StrongSums,
         Self::TableCopy,
+        Self::SeparateCopies,
     ];
 
     /// Those of release 0.2.0, without which a volume mounts only read-only. No later one is ever added.
@@ -113,6 +116,12 @@ impl Feature {
             Self::TableCopy => {
                 ("table-copy", 21, 12, "damage to the table of bad sectors stops no node, and loses nothing")
             }
+            Self::SeparateCopies => (
+                "separate-copies",
+                22,
+                13,
+                "one bad block cannot take both the table of bad sectors and its copy",
+            ),
             Self::StatedLeases => (
                 "stated-leases",
                 7,
@@ -162,6 +171,7 @@ impl Feature {
         match self {
             Self::Trash => Some(Self::Quotas),
             Self::StrongSums => Some(Self::Checksums),
+            Self::SeparateCopies => Some(Self::TableCopy),
             _ => None,
         }
     }

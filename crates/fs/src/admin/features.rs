@@ -27,12 +27,20 @@ impl Fs {
         self.change_superblock(async {
             self.check_all_know(features).await?;
             let mut next = Superblock::clone(&self.superblock);
+            let before = next.features;
+            let is_new = |feature| features.contains(&feature) && !before.is_active(feature);
+            let check_room = async || match is_new(Feature::SeparateCopies) {
+                true => self.disk.check_room_for_copies().await,
+                false => Ok(()),
+            };
+            check_room().await?;
             failpoint("fs.features.before_announcing").await;
             features.iter().for_each(|feature| next.features.announce(*feature));
             let announced = self.publish(&next).await;
             // This names a node that has slipped in, and outwaits one that has died before it could enter the view.
             self.check_all_know(features).await.and(announced)?;
-            if features.contains(&Feature::TableCopy) && !next.features.is_active(Feature::TableCopy) {
+            check_room().await?;
+            if is_new(Feature::TableCopy) || is_new(Feature::SeparateCopies) {
                 self.disk.write_both_tables().await?;
             }
             failpoint("fs.features.before_activating").await;
