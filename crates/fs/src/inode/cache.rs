@@ -11,6 +11,7 @@ use futures::future::LocalBoxFuture;
 use rustc_hash::FxHashMap;
 
 use super::eviction::ByteCache;
+use super::fetch::Fetches;
 use super::unanswered::Unanswered;
 use super::{Exclusive, Inode};
 use crate::space::Allocator;
@@ -26,10 +27,11 @@ pub struct InodeCache {
     /// The cache above this one, which must forget a file before this one does.
     pub(crate) kernel: RefCell<Option<Rc<dyn KernelCache>>>,
     pub(crate) unanswered: Unanswered,
+    pub(super) fetches: Rc<Fetches>,
 }
 
-/// What the cache needs of the names and handles that lead to its files.
-pub(crate) trait Namespace {
+/// What the cache needs of the names and handles that lead to its files. Their owner owns the cache too.
+pub(crate) trait Namespace: Deref<Target = InodeCache> {
     /// Resolves what `locked` was found to have prepared. `None` if that meant letting go of it.
     fn resolve(&self, locked: Exclusive) -> LocalBoxFuture<'_, Result<Option<Exclusive>>>;
 
@@ -52,6 +54,7 @@ impl InodeCache {
             byte_cache: ByteCache::new(cache_bytes),
             kernel: RefCell::default(),
             unanswered: Unanswered::default(),
+            fetches: Rc::default(),
         }
     }
 

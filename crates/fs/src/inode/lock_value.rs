@@ -16,7 +16,7 @@ use crate::peers;
 const TRAIL_MAX: usize = 8;
 
 /// A directory's trail, the names that a file is known to have, and whether its size has been announced.
-type Notes = (Vec<FileId>, Vec<Name>, bool);
+pub(super) type Notes = (Vec<FileId>, Vec<Name>, bool);
 
 impl InodeCache {
     /// Packs the [`Notes`], the inode, and the tree nodes that changed last.
