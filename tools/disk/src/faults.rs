@@ -36,6 +36,9 @@ pub struct Faults {
     pub write_cache_us: u32,
     /// Reads that are made in two instalments, a moment apart.
     pub torn_read_rate: f64,
+    /// The disk begins no more commands than this in a second. The others queue, in the order in which they came.
+    // Off, since it only slows the disk. Turn it on to measure an overload. See `journal/bugs/overload-collapsed-into-repeated-reads.md`.
+    pub commands_per_s: u32,
     /// Added to every command.
     pub latency_us: u32,
     /// Up to this much more, at random, which also reorders commands.
@@ -195,6 +198,7 @@ impl Default for Faults {
             hangs_hold_writes: false,
             write_cache_us: 0,
             torn_read_rate: 0.0,
+            commands_per_s: 0,
             latency_us: 0,
             jitter_us: 0,
             spike_rate: 0.0,

@@ -151,6 +151,15 @@ impl<'a> Cluster<'a> {
         troubles
     }
 
+    /// Lets the disk serve so many commands a second. Zero lifts the cap.
+    pub fn cap_disk(&self, commands_per_s: u32) -> Result<()> {
+        let mut command = self.rig.disk_command("faults");
+        command.arg(format!("commands_per_s={commands_per_s}"));
+        let (status, output) = self.rig.run("cap", command, PATIENCE)?;
+        ensure!(status.success(), "--disk-cap cannot cap the disk of this allmend: {}", output.trim());
+        Ok(())
+    }
+
     fn fsck(&self) -> Result<()> {
         let command = self.rig.volume_command("fsck", &self.url, &[]);
         let (status, output) = self.rig.run("fsck", command, FSCK_PATIENCE)?;

@@ -1,6 +1,6 @@
 //! What a measurement can be asked for.
 
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -129,6 +129,11 @@ pub struct Options {
     // slows the cluster. Turn it on to predict a real network. See `journal/decisions/hot-directories.md`.
     #[arg(long, value_name = "TIME", value_parser = humantime::parse_duration, help_heading = "The cluster")]
     pub(crate) latency: Option<Duration>,
+    /// Let the disk serve only so many commands a second, while the bench is timed.
+    // It shows what an overload does to useful work. Off, since it only slows the cluster. Turn it on after a change to
+    // how nodes read or retry. See `journal/bugs/overload-collapsed-into-repeated-reads.md`.
+    #[arg(long, value_name = "COMMANDS", conflicts_with = "drills", help_heading = "The cluster")]
+    pub(crate) disk_cap: Option<NonZeroU32>,
     /// First preallocate this much of the volume.
     // It shows the speed of a nearly full volume; nothing else is gained. Off, since most volumes have room. Turn
     // it on after a change of allocation. It has no entry in the journal.
@@ -172,11 +177,14 @@ impl Options {
             self.drills.is_empty() || self.nodes >= 2 * self.nodes_in_a_rack(),
             "--drill needs at least two racks of nodes"
         );
-        let only_ours =
-            !self.drills.is_empty() || self.fault.is_some() || self.latency.is_some() || self.fill.is_some();
+        let only_ours = !self.drills.is_empty()
+            || self.fault.is_some()
+            || self.latency.is_some()
+            || self.fill.is_some()
+            || self.disk_cap.is_some();
         ensure!(
             !only_ours || self.systems()?.iter().all(|(_, system)| matches!(system, System::Allmend(_))),
-            "--drill, --fault, --latency and --fill cannot be applied to another file system's mounts"
+            "--disk-cap, --drill, --fault, --latency and --fill cannot be applied to another file system's mounts"
         );
         Ok(())
     }

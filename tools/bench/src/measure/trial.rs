@@ -63,6 +63,7 @@ impl Trial<'_> {
 
         let mut bench = self.start_bench(&cluster.mounts, true)?;
         bench.await_measuring();
+        options.disk_cap.map(|cap| cluster.cap_disk(cap.get())).transpose()?;
         let meter = Meter::start(&cluster);
         let mut measuring = || bench.is_measuring();
         if let Some(fault) = options.fault {
@@ -73,6 +74,7 @@ impl Trial<'_> {
         }
         until(Duration::MAX, || !measuring());
         outcome.remarks.push(("servers", meter.read(&cluster)));
+        options.disk_cap.map(|_| cluster.cap_disk(0)).transpose()?;
         bench.finish(outcome);
         self.interrupt.check()?;
 

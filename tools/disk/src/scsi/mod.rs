@@ -166,6 +166,11 @@ pub(crate) struct Task {
 impl Task {
     pub async fn execute(self, data: Bytes) -> Outcome {
         self.sit_out_stall().await;
+        let queue = self.session.target.take_turn(self.faults.commands_per_s);
+        if !queue.is_zero() {
+            self.tally().queued.add(1);
+            pause(queue).await;
+        }
         let outcome = self.dispatch(data).await;
         let moves_data = matches!(self.cdb.op(), op::READ_16 | op::WRITE_16 | op::COMPARE_AND_WRITE);
         match &outcome {
