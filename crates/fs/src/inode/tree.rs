@@ -162,7 +162,8 @@ impl InodeCache {
             cache.cache_node(node);
             cache.evict_bytes();
         };
-        let found = self.fetch_block(Wanted::node(file, child), || self.cached_node(child, file.into()), keep);
+        let found =
+            self.fetch_block(Wanted::node(file, child), || self.cached_node(child, file.into()), keep);
         found.await?.map_err(|damage| Error::corrupt(child.addr(), damage))
     }
 }

@@ -8,6 +8,7 @@ mod caching;
 mod contents;
 mod famine;
 mod features;
+mod fetching;
 mod forgery;
 mod formatting;
 mod full_volume;
