@@ -50,13 +50,6 @@ impl Wanted {
     }
 }
 
-/// For a trial: whether `ALLMEND_WITHOUT` names this half of the rule.
-fn without(half: &str) -> bool {
-    static HALVES: std::sync::LazyLock<String> =
-        std::sync::LazyLock::new(|| std::env::var("ALLMEND_WITHOUT").unwrap_or_default());
-    HALVES.contains(half)
-}
-
 /// The fetches that are under way.
 #[derive(Default)]
 pub(super) struct Fetches(RefCell<FxHashMap<Wanted, Ending>>);
@@ -76,7 +69,7 @@ impl Fetches {
     /// Enters a fetch, which the caller must see through, unless one is under way.
     pub fn begin(self: &Rc<Self>, wanted: Wanted) -> Result<Fetch, Ending> {
         let mut all = self.0.borrow_mut();
-        if let Some(ending) = all.get(&wanted).filter(|_| !without("once")) {
+        if let Some(ending) = all.get(&wanted) {
             return Err(ending.clone());
         }
         let (outcome, ending) = watch::channel(None);
@@ -113,11 +106,6 @@ impl InodeCache {
             let ending = match self.fetches.begin(wanted) {
                 Ok(_) if !came_first && self.journal.dirty(wanted.addr).is_some() => {
                     return self.read_and_keep(wanted, keep).await;
-                }
-                Ok(fetch) if without("finish") => {
-                    let outcome = self.read_and_keep(wanted, keep).await;
-                    fetch.outcome.send_replace(Some(outcome.clone()));
-                    return outcome;
                 }
                 Ok(fetch) => {
                     let (cache, ending) = (self.namespace(), Ending(fetch.outcome.subscribe()));
