@@ -2,7 +2,6 @@
 
 mod gather;
 mod read;
-mod sums;
 mod write;
 
 use allmend_format::BLOCK_BYTES;

@@ -7,8 +7,8 @@ use allmend_format::{Extent, Feature};
 use bytes::Bytes;
 
 use super::BLOCK;
-use super::sums::first_mismatch;
 use crate::inode::Shared;
+use crate::volume::first_mismatch;
 use crate::{Error, Fs, Lock, Result};
 
 /// A block that fails its checksum is read until it reads the same twice, in case the fault was on the way.

@@ -5,6 +5,7 @@ mod blocked;
 mod geometry;
 mod questions;
 mod store;
+mod sums;
 mod turns;
 
 use std::cell::{Cell, RefCell};
@@ -19,6 +20,7 @@ use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::geometry::read_durable;
 pub(crate) use self::store::READS_MAX;
+pub(crate) use self::sums::first_mismatch;
 use crate::stats::Counters;
 use crate::{Error, Lock, Result};
 

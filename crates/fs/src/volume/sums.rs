@@ -1,15 +1,14 @@
 //! Computing sums: at once for a few blocks, and on other threads for many.
 
 use allmend_env::threads::Crew;
-use allmend_format::Feature;
 use allmend_format::sums::{Sum, Sums};
+use allmend_format::{BLOCK_BYTES, Feature};
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::{Either, LocalBoxFuture, ready};
 use tokio::sync::oneshot;
 
-use super::BLOCK;
-use crate::Fs;
+use super::Volume;
 
 /// Fewer bytes take less time to sum than to hand over.
 const HANDED_BYTES_MIN: usize = 512 << 10;
@@ -29,11 +28,11 @@ fn start<T: Send + 'static>(
     Either::Right(outcome.map(|outcome| outcome.expect("a crew runs every job")))
 }
 
-impl Fs {
+impl Volume {
     /// Begins to sum `data`, which is whole blocks from `index` on, with zeros past the file's size.
     pub(crate) fn start_summing(&self, index: u64, data: &Bytes) -> LocalBoxFuture<'static, Sums> {
         if !self.cluster.has_feature(Feature::Checksums) {
-            return ready(Sums::unknown(index..index + data.len() as u64 / BLOCK)).boxed_local();
+            return ready(Sums::unknown(index..index + (data.len() / BLOCK_BYTES) as u64)).boxed_local();
         }
         let (data, sum) = (data.clone(), self.summer());
         start(data.len(), move || sum(index, &data, u64::MAX)).boxed_local()
@@ -46,7 +45,7 @@ impl Fs {
 }
 
 /// The first of [`Sums::mismatches`].
-pub(super) async fn first_mismatch(expected: Sums, data: Bytes, size: u64) -> Option<(u64, Sum)> {
+pub(crate) async fn first_mismatch(expected: Sums, data: Bytes, size: u64) -> Option<(u64, Sum)> {
     if !expected.blocks().any(|block| expected.covers(block)) {
         return None;
     }
