@@ -56,6 +56,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 
 - [forged-metadata](decisions/forged-metadata.md): blocks and commits have a keyed seal in place of a checksum.
 - [one-tree](decisions/one-tree.md): one B+tree a file, with versions in its pointers.
+- [block-store](decisions/block-store.md): one type moves file data. A write needs a claim or a lock, and a read gives only checked bytes.
 - [write-back](decisions/write-back.md): space is reserved at `write`, and blocks are chosen late.
 - [write-behind](decisions/write-behind.md): early writes that decide nothing, and `copy_file_range` inside the node.
 - [data-checksums](decisions/data-checksums.md): items of their own, each right or unknown after any crash.

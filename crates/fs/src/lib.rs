@@ -105,6 +105,7 @@ pub use types::*;
 pub struct Fs {
     this: Weak<Fs>,
     cache: inode::InodeCache,
+    store: Rc<blocks::BlockStore>,
     life: mount::Life,
     /// See [`Fs::files_untold`].
     untold: RefCell<Vec<Weak<FileId>>>,
@@ -120,7 +121,6 @@ pub struct Fs {
     trash: trash::Trash,
     new_users: new_users::NewUsers,
     arrivals: data::Arrivals,
-    gathered: blocks::Gathered,
     unregistered: data::Unregistered,
     pageless: silent::Pageless,
 }

@@ -12,6 +12,7 @@ use allmend_journal::Journal;
 use allmend_locks::{Guard, Locks, Mode};
 use futures::FutureExt;
 
+use crate::blocks::BlockStore;
 use crate::data::Buffered;
 use crate::inode::{INODE_BYTES, InodeCache};
 use crate::replay::replayer;
@@ -134,9 +135,10 @@ impl Fs {
     ) -> Self {
         let locks = allmend_locks::Config { cached_max: (cache_bytes / 4 * 3 / INODE_BYTES).max(16) };
         let locks = Locks::start(cluster.clone(), locks, this.clone());
-        let volume = Volume::new(superblock, disk, cluster, journal, locks, cache_bytes / 16 * 3);
+        let volume = Rc::new(Volume::new(superblock, disk, cluster, journal, locks, cache_bytes / 16 * 3));
         Self {
             this: this.clone(),
+            store: BlockStore::new(volume.clone()),
             cache: InodeCache::new(Allocator::new(volume, this.clone()), this.clone(), cache_bytes),
             life: Life::default(),
             untold: RefCell::default(),
@@ -151,7 +153,6 @@ impl Fs {
             trash: Default::default(),
             new_users: Default::default(),
             arrivals: Default::default(),
-            gathered: Default::default(),
             unregistered: Default::default(),
         }
     }

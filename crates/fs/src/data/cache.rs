@@ -10,7 +10,7 @@ use allmend_env::{self as env, reached};
 use allmend_format::inode::{FileKind, Flag};
 use bytes::Bytes;
 
-use super::read_ahead::{RUN_BYTES_MAX, Sizes, Stream};
+use super::read_ahead::{Sizes, Stream};
 use super::{BLOCK, blocks_of};
 use crate::blocks::Reason;
 use crate::inode::tree::Tree;
@@ -22,10 +22,6 @@ const PREFETCHED_BYTES_MAX: u64 = 64 << 10;
 
 /// No stream is read ahead while this many runs are on their way. They would only queue before the reads that are waited for.
 const AWAITED_RUNS_MAX: u64 = 32;
-
-/// What holes are cached as. Its pages are never touched.
-static ZEROS: std::sync::LazyLock<Bytes> =
-    std::sync::LazyLock::new(|| vec![0; RUN_BYTES_MAX as usize].into());
 
 /// Lets any thread answer reads through one handle from the cache. See [`Fs::cached_reader`].
 #[derive(Clone)]
@@ -157,12 +153,12 @@ impl Fs {
             at = BLOCK * stored.map_or(next.map_or(run.end, |next| next.index), |stored| stored.end());
             let place = self.byte_cache.expect(contents, gap.start..at, reason == Reason::Guess);
             let Some(stored) = stored else {
-                place.fill(ZEROS.slice(..(at - gap.start) as usize));
+                place.fill_with_zeros();
                 continue;
             };
-            let (fs, sums) = (self.strong(), sums.over(stored.index..stored.end()));
+            let (store, sums) = (self.store.clone(), sums.over(stored.index..stored.end()));
             env::spawn(async move {
-                if let Ok(Ok(bytes)) = fs.read_blocks(stored, sums, size, reason).await {
+                if let Ok(Ok(bytes)) = store.read(stored, sums, size, reason).await {
                     place.fill(bytes);
                 }
             });

@@ -18,6 +18,7 @@ use allmend_format::item::Mapping;
 use bytes::Bytes;
 
 use super::BLOCK;
+use crate::blocks::Writable;
 use crate::inode::tree::Tree;
 use crate::inode::txn::{Edit, Fate};
 use crate::inode::{Exclusive, now};
@@ -166,14 +167,15 @@ impl Fs {
         blocks: impl IntoIterator<Item = u64>,
     ) -> Result<Vec<(Mapping, Bytes)>> {
         let read = self.read_written(locked, blocks).await?;
-        let writes =
-            Vec::from_iter(read.iter().map(|(block, data)| (block.extent.start.offset(), data.clone())));
+        let writes = Vec::from_iter(
+            read.iter().map(|(block, data)| (Writable::in_place(locked, *block), data.clone())),
+        );
         if writes.is_empty() {
             return Ok(read);
         }
         // Otherwise a crash could leave the zeros and take back their cause.
         self.journal.durable(locked.last_change.get()).await?;
-        self.write_data(locked, &writes, None).await.map(|()| read)
+        self.store.write(locked, &writes, None).await.map(|()| read)
     }
 
     /// Like [`Fs::store_as_read`], one block at a time. Returns the first that the disk refuses, and what it reads as.
@@ -184,7 +186,7 @@ impl Fs {
     ) -> Result<Option<(Mapping, Bytes)>> {
         self.journal.durable(locked.last_change.get()).await?;
         for (block, data) in self.read_written(locked, blocks).await? {
-            match self.write_data(locked, &[(block.extent.start.offset(), data.clone())], None).await {
+            match self.store.write(locked, &[(Writable::in_place(locked, block), data.clone())], None).await {
                 Err(Error::Disk(Medium(_))) => return Ok(Some((block, data))),
                 written => written?,
             }

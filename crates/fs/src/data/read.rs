@@ -119,7 +119,7 @@ impl Fs {
             allmend_env::reached("a read went to the disk for what had been written behind");
             landed.push((
                 mapping.index,
-                Box::pin(self.read_sound_blocks(locked, mapping, &sums, u64::MAX)).await?,
+                Box::pin(self.read_sound_blocks(locked, mapping, &sums, u64::MAX)).await?.into_bytes(),
             ));
         }
         let buffer = locked.buffer.borrow();
@@ -224,7 +224,7 @@ impl Fs {
             }
             let read = async |mapping: Mapping| {
                 let data = self.read_sound_blocks(locked, mapping, &sums, locked.fields().size.get()).await;
-                data.map(|data| (mapping.index * BLOCK, data))
+                data.map(|data| (mapping.index * BLOCK, data.into_bytes()))
             };
             let pieces = try_join_all(written.map(read)).await?;
             self.expect_not_void(locked.id)?;

@@ -202,7 +202,7 @@ impl Fs {
             self.expect_room_on_disk()?;
             let claim = space.claim_run(1, None)?;
             let data = self.read_stored(locked, 0..BLOCK).await?;
-            self.write_new(locked, claim.extent(), data.clone()).await?;
+            self.write_new(locked, &claim, data.clone()).await?;
             edit.map(Mapping { index: 0, extent: claim.extent(), written: true }).await?;
             edit.take(claim);
             edit.add_sums(&self.start_summing(0, &data).await).await?;

@@ -22,6 +22,7 @@ use super::sums::MAPPINGS_ROOM_BYTES;
 use super::write::split_blocks;
 use super::write_back::Order;
 use super::{BLOCK, blocks_of};
+use crate::blocks::Writable;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, now};
@@ -132,7 +133,7 @@ impl Fs {
             }
             allmend_env::reached("pieces of space set aside were joined");
             for unwritten in [first, second].into_iter().filter(|mapping| !mapping.written) {
-                self.write_zeros(locked, unwritten.extent).await?;
+                self.write_zeros(locked, unwritten).await?;
             }
             let (mut edit, joined) =
                 (Edit::new(self, locked, space), Mapping { extent, written: true, ..first });
@@ -143,13 +144,16 @@ impl Fs {
         Ok(false)
     }
 
-    async fn write_zeros(&self, locked: &Exclusive, extent: Extent) -> Result<()> {
+    async fn write_zeros(&self, locked: &Exclusive, mapping: Mapping) -> Result<()> {
+        let extent = mapping.extent;
         let zeros = Bytes::from(vec![0; (ZEROS_BLOCKS.min(extent.blocks) * BLOCK) as usize]);
         for done in (0..extent.blocks).step_by(ZEROS_BLOCKS as usize) {
             interrupt::check()?;
-            let len = ZEROS_BLOCKS.min(extent.blocks - done) * BLOCK;
-            let piece = ((extent.start + done).offset(), zeros.slice(..len as usize));
-            if let Err(error) = self.write_data(locked, &[piece], None).await {
+            let part = Extent { start: extent.start + done, blocks: ZEROS_BLOCKS.min(extent.blocks - done) };
+            let place =
+                Writable::in_place(locked, Mapping { index: mapping.index + done, extent: part, ..mapping });
+            let piece = (place, zeros.slice(..(part.blocks * BLOCK) as usize));
+            if let Err(error) = self.store.write(locked, &[piece], None).await {
                 self.withdraw_if_refused(&error, extent).await;
                 return Err(error);
             }
@@ -179,7 +183,7 @@ impl Fs {
         };
         Tree::of(self, locked).scan_mappings(blocks.start, collect).await?;
         for mapping in unwritten {
-            self.write_zeros(locked, mapping.extent).await?;
+            self.write_zeros(locked, mapping).await?;
             let mut edit = Edit::new(self, locked, space);
             edit.rewrite(mapping.key(), mapping.key(), &Mapping { written: true, ..mapping }.encode())
                 .await?;

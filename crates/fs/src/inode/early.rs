@@ -23,13 +23,6 @@ pub(crate) struct Piece {
     pub claim: Option<Claim>,
 }
 
-impl Piece {
-    /// The offset on the disk, and what to write there.
-    pub fn write(&self) -> (u64, Bytes) {
-        (self.mapping.extent.start.offset(), self.data.clone())
-    }
-}
-
 /// Consecutive pieces that were sent before their buffer's write-back.
 pub(crate) struct Early {
     pub pieces: RefCell<Vec<Piece>>,

@@ -18,9 +18,17 @@ use tokio::sync::Notify;
 
 use super::contents::{Contents, Run, State, Usage};
 use super::{Inode, InodeCache};
+use crate::volume::Verified;
 
 /// What a cached inode costs: its block, and its entries here, in the lock cache and in the kernel's adapter.
 pub(crate) const INODE_BYTES: usize = BLOCK_BYTES + 1024;
+
+/// The most for one run, and so for one command.
+pub(crate) const RUN_BYTES_MAX: u64 = 1 << 20;
+
+/// What holes are cached as. Its pages are never touched.
+static ZEROS: std::sync::LazyLock<Bytes> =
+    std::sync::LazyLock::new(|| vec![0; RUN_BYTES_MAX as usize].into());
 
 /// What a run costs beside its bytes: its entries, and its share of what its file needs to have any.
 const RUN_OVERHEAD_BYTES: u64 = 512;
@@ -200,7 +208,17 @@ impl ByteCache {
 
 impl Awaited {
     /// Fills the place, if it is still there.
-    pub fn fill(self, bytes: Bytes) {
+    pub fn fill(self, bytes: Verified) {
+        self.put(bytes.into_bytes());
+    }
+
+    /// The same for a hole.
+    pub fn fill_with_zeros(self) {
+        let length = self.bytes.end - self.bytes.start;
+        self.put(ZEROS.slice(..length as usize));
+    }
+
+    fn put(self, bytes: Bytes) {
         assert_eq!(bytes.len() as u64, self.bytes.end - self.bytes.start);
         let mut state = self.contents.lock();
         if let Some(run) = state.runs.get_mut(&self.bytes.start).filter(|run| run.id == self.id) {

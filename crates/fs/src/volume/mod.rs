@@ -20,7 +20,7 @@ use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::geometry::read_durable;
 pub(crate) use self::store::READS_MAX;
-pub(crate) use self::sums::first_mismatch;
+pub(crate) use self::sums::Verified;
 use crate::stats::Counters;
 use crate::{Error, Lock, Result};
 

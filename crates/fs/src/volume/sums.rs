@@ -1,4 +1,4 @@
-//! Computing sums: at once for a few blocks, and on other threads for many.
+//! Computing and checking the sums of file data: at once for a few blocks, and on other threads for many.
 
 use allmend_env::threads::Crew;
 use allmend_format::sums::{Sum, Sums};
@@ -44,10 +44,23 @@ impl Volume {
     }
 }
 
-/// The first of [`Sums::mismatches`].
-pub(crate) async fn first_mismatch(expected: Sums, data: Bytes, size: u64) -> Option<(u64, Sum)> {
-    if !expected.blocks().any(|block| expected.covers(block)) {
-        return None;
+/// Blocks of a file, none of which fails its checksum. A block that has none passes.
+pub(crate) struct Verified(Bytes);
+
+impl Verified {
+    /// Holds `data` against what is `expected` of a file of `size` bytes. The error is the first of [`Sums::mismatches`].
+    pub async fn check(expected: Sums, data: Bytes, size: u64) -> Result<Self, (u64, Sum)> {
+        if !expected.blocks().any(|block| expected.covers(block)) {
+            return Ok(Self(data));
+        }
+        start(data.len(), move || {
+            let mismatch = expected.mismatches(&data, size).next();
+            mismatch.map_or(Ok(Self(data)), Err)
+        })
+        .await
     }
-    start(data.len(), move || expected.mismatches(&data, size).next()).await
+
+    pub fn into_bytes(self) -> Bytes {
+        self.0
+    }
 }

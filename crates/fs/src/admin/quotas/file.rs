@@ -113,7 +113,7 @@ impl Fs {
                 Block::new(BlockKind::Counters, superblock.volume, extent.start + offset, owner)
                     .seal_into(superblock.seal_key, &mut bytes);
             }
-            self.write_new(&locked, extent, bytes.into()).await?;
+            self.write_new(&locked, &claim, bytes.into()).await?;
             failpoint("fs.quota.before_mapping_counters").await;
             let mut edit = Edit::new(self, &locked, space);
             edit.take(claim);
