@@ -522,6 +522,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A survey overlooked newcomers, and stood back for the dead](bugs/a-survey-overlooked-newcomers-and-the-dead.md)
 - [A cut of milliseconds got a joining node evicted](bugs/a-lost-first-packet-evicted-a-newcomer.md)
 - [A node that was a little slow was suspected and cleared for ever](bugs/a-slightly-slow-node-was-suspected-for-ever.md)
+- [An overload collapsed into repeated reads](bugs/overload-collapsed-into-repeated-reads.md)
 - [An overloaded disk got healthy nodes fenced](bugs/an-overloaded-disk-got-nodes-fenced.md)
 - [A thousand nodes took a minute to leave, and suspected each other](bugs/a-farm-that-left-suspected-itself.md)
 - [A change of a shared directory starved while nodes kept dying](bugs/a-writer-starved-among-dying-readers.md)
