@@ -69,18 +69,29 @@ pub struct Features {
     pub expires_dentries: bool,
     /// Whether a descriptor that bypasses the page cache can be mapped shared. Only then can a page become dirty.
     pub maps_direct_files: bool,
-    /// Whether dropping a page waits for a write-back that was begun before, as it does from Linux 6.16.
-    pub drops_after_write_back: bool,
-    /// Whether the reply to a copy raises the size as that to a write does. It does from Linux 5.16.
-    pub copies_raise_size: bool,
-    /// Whether `io_uring` may continue a short read at the offset where that began. See `calls/compat/io_uring/rereads.rs`.
-    pub rereads_from_start: bool,
-    /// Whether a ring's operation at offset -1 may leave the position where it was. See `calls/compat/io_uring/positions.rs`.
-    pub keeps_position: bool,
-    /// Whether it tells of `sync` and `syncfs`. See `calls/confirming.rs`.
+    /// What no flag tells of.
+    pub habits: Habits,
+    /// Whether it promises to tell of `sync` and `syncfs`. See `calls/confirming.rs`.
     pub tells_of_syncs: bool,
     /// After how many pages of its buffer a write is cut, if that can happen to one of up to 1 MiB (`fuse_get_user_pages`).
     pub cuts_writes_at_pages: Option<u16>,
+}
+
+/// What a kernel has been seen to do. A node is right without each of these, whatever the kernel does.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Habits {
+    /// Dropping a page waits for a write-back that was begun before.
+    pub drops_after_write_back: bool,
+    /// The reply to a copy raises the size, as that to a write does.
+    pub copies_raise_size: bool,
+    /// [`Notification::AwaitLock`](crate::Notification::AwaitLock) does wait.
+    pub notifications_await_lock: bool,
+    /// It can send the requests that an earlier process has read again.
+    pub resends_requests: bool,
+    /// A transfer by `io_uring` without `O_DIRECT` moves its position. See `calls/compat/io_uring`.
+    pub rings_move_position: bool,
+    /// The same with `O_DIRECT`.
+    pub direct_rings_move_position: bool,
 }
 
 /// Answers the kernel's first request.
@@ -90,21 +101,19 @@ pub fn handshake(kernel: &dyn Kernel, request: &[u8], terms: Terms) -> io::Resul
     let limit = kernel.request_pages_limit().unwrap_or(DEFAULT_PAGES_LIMIT);
     let enough = pages_for_any_write(kernel.page_bytes());
     let pages = limit.min(if terms.oldest_kernel { DEFAULT_PAGES_LIMIT } else { enough });
-    let (mut answer, features, minor) = agree(&mut request, terms, pages)?;
+    let (mut answer, features, _) = agree(&mut request, terms, pages)?;
     if kernel.times_requests_out() {
         // A wait for a lock would end the mount. Zero stands for the machine's default, so there is no asking for none.
         answer.request_timeout_seconds = u16::MAX;
     }
     kernel.reply(request.header.unique, Ok(Reply::Data(answer.as_bytes().to_vec().into())));
+    let habits = kernel.habits();
     Ok(Features {
         asks_for_handles: features & feature::EXPORT_SUPPORT != 0,
         expires_dentries: features & feature::HAS_EXPIRE_ONLY != 0,
         maps_direct_files: features & feature::DIRECT_IO_ALLOW_MMAP != 0,
-        drops_after_write_back: minor >= 44,
-        copies_raise_size: minor >= 36 && !terms.oldest_kernel,
-        rereads_from_start: (40..46).contains(&minor),
-        keeps_position: minor < 46,
-        tells_of_syncs: features & feature::HAS_SYNCFS != 0 || kernel.passes_on_syncs(),
+        habits: Habits { copies_raise_size: habits.copies_raise_size && !terms.oldest_kernel, ..habits },
+        tells_of_syncs: features & feature::HAS_SYNCFS != 0,
         cuts_writes_at_pages: (pages < enough).then_some(pages),
     })
 }

@@ -38,6 +38,8 @@ const DROPPING_MAX: Duration = Duration::from_secs(30);
 /// How long a node that is to be succeeded waits for the last call of its gate. It then ends as in a crash.
 const SHUTTING_MAX: Duration = Duration::from_secs(2);
 
+const SYNC_TRIAL_MAX: Duration = Duration::from_secs(2);
+
 const WATCHDOG_POLL: Duration = Duration::from_millis(100);
 
 const READAHEAD_BYTES: usize = 4 << 20;
@@ -132,12 +134,13 @@ impl Session {
         if let Some((link, watchdog)) = link.as_ref().zip(watchdog.as_ref().ok()) {
             let gate = watchdog.gate.iter().map(|gate| gate.0.as_fd());
             let descriptors = Vec::from_iter([device.as_fd()].into_iter().chain(gate));
-            link.keep_tables((&adapter, &device), &mountpoint, None, &first_request, options).await?;
+            link.keep_tables((&adapter, &device), &mountpoint, None, options).await?;
             link.has_mounted(&adapter, &mountpoint, &first_request, options, &descriptors)?;
             link.begin_serving(&adapter);
         }
-        let (requests, mountpoint) =
-            (read_requests(&adapter, &device, unanswered), Arc::new(mountpoint.ready()));
+        let requests = read_requests(&adapter, &device, unanswered);
+        try_sync(&adapter, &mountpoint).await;
+        let mountpoint = Arc::new(mountpoint.ready());
         Ok(Self { adapter, device, mountpoint, requests, watchdog: watchdog.ok(), link, is_inherited: false })
     }
 
@@ -149,7 +152,7 @@ impl Session {
         let _patience = fs.cluster().ask_for_patience().await;
         heir.keep_ends().await?;
         let held = heir.held_requests();
-        let Heir { device, mountpoint, gate, features, first_request, root, tables, began, .. } = heir;
+        let Heir { device, mountpoint, gate, features, root, tables, began, .. } = heir;
         if features.maps_direct_files != options.writable_mappings {
             let how = if features.maps_direct_files { "with" } else { "without" };
             tracing::warn!(
@@ -162,7 +165,7 @@ impl Session {
         // To drop it would end the connection.
         let watchdog = ManuallyDrop::new(watchdog);
         let adapter = Adapter::showing(root, options.birth_times, fs, device.clone(), features);
-        link.keep_tables((&adapter, &device), &mountpoint, Some(tables), &first_request, options).await?;
+        link.keep_tables((&adapter, &device), &mountpoint, Some(tables), options).await?;
         let number = |request: &Bytes| Some(InHeader::read_from_prefix(request).ok()?.0.unique);
         let unanswered = Vec::from_iter(held.iter().filter_map(number));
         let requests = read_requests(&adapter, &device, held);
@@ -172,6 +175,7 @@ impl Session {
             outcome = adapter.take_over(&unanswered, began) => outcome.map_err(io::Error::other)?,
         };
         link.begin_serving(&adapter);
+        spawn(try_sync(&adapter, &mountpoint));
         let (mountpoint, watchdog) = (Arc::new(mountpoint.ready()), Some(ManuallyDrop::into_inner(watchdog)));
         Ok(Self { adapter, device, mountpoint, requests, watchdog, link: Some(link), is_inherited: true })
     }
@@ -406,4 +410,14 @@ async fn answer_requests(adapter: Rc<Adapter>, device: Rc<Device>) {
         }
     }
     adapter.unmounted();
+}
+
+/// Some kernels tell a mount on a block device of `sync`, without a flag that says so.
+fn try_sync(adapter: &Rc<Adapter>, mountpoint: &Mountpoint) -> impl Future<Output = ()> + use<> {
+    let (adapter, has_block_device) = (adapter.clone(), mountpoint.connection().major != 0);
+    async move {
+        if has_block_device {
+            pause_for(SYNC_TRIAL_MAX, adapter.try_sync()).await;
+        }
+    }
 }

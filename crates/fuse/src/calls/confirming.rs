@@ -20,7 +20,18 @@ use crate::protocol::abi::{NodeId, Opcode};
 
 impl Adapter {
     pub(super) fn confirms_everything(&self) -> bool {
-        !self.cache.features.tells_of_syncs || self.confirms_at_once()
+        !(self.cache.features.tells_of_syncs || self.has_heard_a_sync()) || self.confirms_at_once()
+    }
+
+    fn has_heard_a_sync(&self) -> bool {
+        self.counts[Opcode::Syncfs as usize].get() > 0
+    }
+
+    /// Makes a `syncfs` of the node's own, if to hear of it would let changes wait for a later one.
+    pub async fn try_sync(&self) {
+        if !self.confirms_at_once() {
+            self.cache.kernel.send_dirty_pages().await;
+        }
     }
 
     /// Whether such a change can succeed before it is durable.

@@ -47,6 +47,8 @@ impl Adapter {
             || may_have_stores
             || source.file().id == file.id
             || is_synchronous
+            || source.ring.is_position_in_doubt()
+            || target.ring.is_position_in_doubt()
             || self.has_barred_jobs()
         {
             return Err(DECLINED);
@@ -67,7 +69,7 @@ impl Adapter {
         }
         let bytes = copy.to_offset..copy.to_offset + copied;
         // A notification takes longer than all the rest of a small copy.
-        let needs_telling = |it: &Inode| it.id != inode.id || !self.cache.features.copies_raise_size;
+        let needs_telling = |it: &Inode| it.id != inode.id || !self.cache.features.habits.copies_raise_size;
         self.cache.raise_sizes(file, bytes.end, needs_telling).await;
         failpoint("fuse.copy.before_reply").await;
         self.cache.make_way_for_size(inode, bytes.end).await;

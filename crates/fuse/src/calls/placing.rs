@@ -3,6 +3,7 @@
 //! An append goes to the true end of the file, whatever offset the kernel has worked out for it. A call that comes in several
 //! requests is kept whole (`cache/pieces.rs`).
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use allmend_env::{Bug, planted, spawn, timeout};
@@ -36,6 +37,31 @@ enum Part<'a> {
     Later(&'a Rc<Append>),
 }
 
+/// The bytes that the last writes of a descriptor have written one after the other.
+#[derive(Default)]
+pub struct Run {
+    start: Cell<u64>,
+    end: Cell<u64>,
+    /// Whether the descriptor has ever written where no append would have gone.
+    has_sought: Cell<bool>,
+}
+
+impl Run {
+    pub fn note(&self, offset: u64, length: u64) {
+        if self.end.replace(offset + length) != offset {
+            self.start.set(offset);
+        }
+    }
+
+    /// Notes a write, which `may_append` if the kernel has had its `offset` as a size. Says whether the descriptor is saving
+    /// the file: it writes on from the start, or has sought.
+    pub fn is_saving(&self, offset: u64, may_append: bool) -> bool {
+        let is_from_start = self.start.get() == 0;
+        self.has_sought.update(|has| has || !may_append || is_from_start && offset < self.end.get());
+        self.has_sought.get() || offset == 0 || is_from_start && offset == self.end.get()
+    }
+}
+
 impl OpenFile {
     /// Whether a request with this [`WriteCall::serial`] is seen to be of another call than the last.
     fn is_new_call(&self, serial: Option<(u32, u64)>) -> bool {
@@ -63,7 +89,7 @@ impl Adapter {
         }
         // `RWF_APPEND` looks like a write at a size that the kernel has had, and `RWF_NOAPPEND` like an append elsewhere.
         let may_append = inode.size.may_have_been(offset);
-        let is_saving = open.rereads.written.is_saving(offset, may_append);
+        let is_saving = open.written.is_saving(offset, may_append);
         let is_astray =
             write.is_appender && (inode.size.may_be_below(offset) || inode.size.may_be_above(offset));
         // Each page gives a request at least one byte.

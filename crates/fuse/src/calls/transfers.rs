@@ -8,8 +8,9 @@ use allmend_env::{Bug, failpoint, now, planted, reached, sleep};
 use allmend_fs::{Allocate, Error, Seek, WriteAt, joined};
 use rustix::io::Errno;
 
-use super::compat::io_uring::positions::By;
+use super::compat::io_uring::Asked;
 use super::dispatch::leaving::Stage;
+use super::dispatch::meters::bytes_moved;
 use super::handles::OpenFile;
 use super::{Adapter, Answer, errno};
 use crate::cache::inodes::{File, Inode};
@@ -26,20 +27,19 @@ const READ_AHEAD_EFFORT_MAX: Duration = Duration::from_millis(500);
 
 impl Adapter {
     pub(super) async fn read(&self, inode: &Rc<Inode>, request: &mut Request) -> Answer {
-        let asked @ TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
+        let transfer @ TransferIn { handle, offset, size, flags, .. } = request.take()?;
         let (open, bytes) = (self.handle(handle)?, offset..offset + u64::from(size));
         failpoint("fuse.read.begin").await;
         if flags & abi::TRANSFER_LOCK_OWNER == 0 {
             return self.fill(inode, &open, bytes, request).await;
         }
-        if self.cache.features.rereads_from_start && open.rereads.is_inherited.get() {
-            Box::pin(self.refuse_inherited_try(&open.rereads, request.header.thread, offset)).await?;
+        let asked = Asked { open: &open, thread: request.header.thread, transfer, is_write: false };
+        let read = || self.read_direct(inode, &open, offset, size, request);
+        if self.must_guard(asked) {
+            return Box::pin(self.guard_transfer(asked, read(), |it| bytes_moved(abi::Opcode::Read, it)))
+                .await;
         }
-        let read = async |offset, size| self.read_direct(inode, &open, offset, size, request).await;
-        if self.cache.features.rereads_from_start && open.rereads.concern(file_flags) {
-            return Box::pin(self.read_for_ring(&open, request.header.thread, asked, read)).await;
-        }
-        read(offset, size).await.inspect(|_| self.offer(handle, &open))
+        read().await.inspect(|_| self.offer(asked))
     }
 
     /// Reads past the page cache.
@@ -200,7 +200,7 @@ impl Adapter {
     }
 
     pub(super) async fn write(&self, inode: &Inode, request: &mut Request) -> Answer {
-        let TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
+        let transfer @ TransferIn { handle, offset, size, flags, file_flags, .. } = request.take()?;
         let (open, data) = (self.handle(handle)?, request.take_bytes(size)?);
         let (file, end) = (&inode.file, offset + u64::from(size));
         let written = Ok(Reply::small(SizeOut { size, ..Default::default() }));
@@ -218,18 +218,6 @@ impl Adapter {
         inode.locked_anew();
         // Unless it succeeds, the kernel may follow it with a truncate of its own.
         inode.size.failed_writer.set(Some(thread));
-        if self.cache.features.rereads_from_start && has(libc::O_DIRECT) {
-            Box::pin(self.refuse_rewrite(&open.rereads, thread)).await?;
-        }
-        let may_be_by_ring = self.cache.features.keeps_position
-            && (has(libc::O_DIRECT)
-                || self.cache.features.rereads_from_start && self.is_by_ring_worker(&open, thread));
-        let by = match has(libc::O_APPEND) {
-            true => By::PlainCall,
-            false => {
-                self.refuse_if_by_position(&open, (thread, may_be_by_ring), (offset, size), true).await?
-            }
-        };
         let write = Write {
             thread,
             ino: file.id.block().0,
@@ -245,8 +233,14 @@ impl Adapter {
             Box::pin(self.cache.clear_strays(file, first_page, thread)).await;
         }
         let confirmation = self.fs.confirmation(&open.handle);
-        let may_be_append = self.put(inode, &open, &write, found, &sender).await?;
-        open.rereads.written.note(offset, size.into(), by);
+        let (asked, put) = (Asked { open: &open, thread, transfer, is_write: true }, || {
+            self.put(inode, &open, &write, found, &sender)
+        });
+        let may_be_append = match self.must_guard(asked) {
+            true => Box::pin(self.guard_transfer(asked, put(), |_| size.into())).await?,
+            false => put().await?,
+        };
+        open.written.note(offset, size.into());
         failpoint("fuse.write.before_reply").await;
         if self.confirms_everything() && !has(libc::O_DSYNC) {
             confirmation.await.map_err(errno)?;

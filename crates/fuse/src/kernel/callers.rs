@@ -80,12 +80,9 @@ pub trait Callers {
     /// Whether `thread`, which waits for a reply, may be carrying out an operation of `io_uring`.
     fn may_be_in_a_ring(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
 
-    /// Whether this request is seen to be the first of a ring's operation at its descriptor's position, or if it
-    /// [`Transfer::is_after_ring`], of any call there.
-    fn goes_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, bool>;
-
-    /// Whether `thread` is waiting in a try of a ring's operation that the kernel had queued, and not in its submission.
-    fn is_in_queued_try(&self, thread: u32) -> LocalBoxFuture<'static, bool>;
+    /// Whether this request may be of a ring's operation at its descriptor's position, or if it [`Transfer::is_in_doubt`],
+    /// of any call there.
+    fn may_go_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, bool>;
 
     /// Whether the program of `thread` has itself asked for the truncate to `size` that it is waiting for. `None` if that
     /// cannot be told.
@@ -195,14 +192,14 @@ pub enum Sight {
 #[derive(Clone, Copy)]
 #[allow(missing_docs, reason = "as in `Write`")]
 pub struct Transfer {
-    /// Whether a ring has just transferred these bytes without moving the position.
-    pub is_after_ring: bool,
+    /// Whether a ring may have left the position at its offset.
+    pub is_in_doubt: bool,
     pub thread: u32,
     pub ino: u64,
     pub offset: u64,
-    pub length: usize,
     pub is_write: bool,
-    pub cut_at_pages: Option<u16>,
+    /// Whether it is a write through a descriptor with `O_APPEND`.
+    pub is_append: bool,
 }
 
 /// A `WRITE` of a program.

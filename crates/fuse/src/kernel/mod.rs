@@ -72,8 +72,8 @@ pub trait Kernel: Callers + Watchdog {
     /// Whether a security module has a say in each file's removal.
     fn has_security_labels(&self) -> bool;
 
-    /// Whether the mount is of a type that is told of `sync` and `syncfs`, whatever the handshake says.
-    fn passes_on_syncs(&self) -> bool;
+    /// What the kernel has been seen to do.
+    fn habits(&self) -> crate::Habits;
 
     /// Says where to find the generation of an inode, without which the node's own calls cannot open its file handle.
     fn learn_generations(&self, of: Generations);

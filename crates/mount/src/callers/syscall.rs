@@ -64,15 +64,6 @@ pub(super) fn registers_at_once(thread: u32) -> Option<Call> {
     dialects::is_plainly_native(call, place).then_some(call)
 }
 
-/// See [`Callers::is_in_queued_try`](allmend_fuse::Callers::is_in_queued_try). Without its stack, only a plain read is ruled out.
-pub fn is_in_queued_try(thread: u32) -> bool {
-    let call = registers_of_waiter(thread);
-    match stack(thread) {
-        Some(it) => it.contains("io_issue_sqe") && !it.contains("io_submit_sqes") && !it.contains("io_wq_"),
-        None => call.is_none_or(|call| !READS.contains(&call.0) && call.0 != libc::SYS_io_submit),
-    }
-}
-
 /// [`registers`], for a thread that is waiting for our reply. It must go to sleep, however long it is kept from a processor, so
 /// this never gives up.
 pub(crate) fn registers_of_waiter(thread: u32) -> Option<Call> {
@@ -378,6 +369,12 @@ pub(crate) struct Descriptors(u32, HashMap<i32, String>);
 impl Descriptors {
     pub fn of(thread: u32) -> Self {
         Self(thread, HashMap::new())
+    }
+
+    /// The numbers of them all.
+    pub fn list(&self) -> Vec<i32> {
+        let entries = std::fs::read_dir(format!("/proc/{}/fd", self.0)).into_iter().flatten().flatten();
+        entries.filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect()
     }
 
     /// A number from the descriptor's `fdinfo`.

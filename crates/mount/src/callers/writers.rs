@@ -169,34 +169,50 @@ fn is_in_a_ring(thread: u32, call: Option<Call>) -> bool {
     call.map_or_else(|| is_ring_worker(thread) || is_worker(thread), |it| it.0 == libc::SYS_io_uring_enter)
 }
 
-/// See [`Callers::goes_by_position`](allmend_fuse::Callers::goes_by_position). An entry without an offset must fit the request,
-/// and none that has an offset may.
-pub fn goes_by_position(transfer: Transfer) -> bool {
-    let Transfer { thread, ino, offset, length, is_write, is_after_ring, cut_at_pages } = transfer;
+/// See [`Callers::may_go_by_position`](allmend_fuse::Callers::may_go_by_position). A ring's request does not if an entry has
+/// its offset and none lacks one, or if no descriptor of the file is at that offset.
+pub fn may_go_by_position(transfer: Transfer) -> bool {
+    let Transfer { thread, ino, offset, is_write, is_append, is_in_doubt } = transfer;
     let (call, memory) = (registers_of_waiter(thread), Memory::of(thread));
-    if let Some(
-        (libc::SYS_read | libc::SYS_readv | libc::SYS_write | libc::SYS_writev, _)
-        | (libc::SYS_preadv2 | libc::SYS_pwritev2, [_, _, _, u64::MAX, ..]),
-    ) = call
-    {
-        return is_after_ring;
+    if !is_in_a_ring(thread, call) {
+        return is_in_doubt && !call.is_some_and(has_offset);
     }
-    let seen = is_in_a_ring(thread, call).then(|| submissions(thread, call, &memory)).flatten();
-    let Some(seen) = seen.filter(|seen| !seen.has_hidden) else { return false };
-    let operation = if is_write { Operation::Write } else { Operation::Read };
-    let mut descriptors = Descriptors::of(thread);
-    let fits = |entry: &&Submission| {
-        let fits_at = |segments: Vec<_>| match entry.offset {
-            Some(start) => offset.checked_sub(start).is_some_and(|before| before < total(&segments)),
-            None => request_lengths(&segments, cut_at_pages).first() == Some(&length),
-        };
-        entry.operation == operation
-            && fits_at(entry.segments(&memory))
-            && entry.fd.is_none_or(|fd| descriptors.field(fd, "ino:") == Some(ino))
+    let seen =
+        submissions(thread, call, &memory).unwrap_or(Submissions { has_hidden: true, ..Default::default() });
+    let (operation, mut descriptors) =
+        (if is_write { Operation::Write } else { Operation::Read }, Descriptors::of(thread));
+    let (at_position, at_offsets): (Vec<_>, Vec<_>) = seen
+        .all
+        .iter()
+        .filter(|it| {
+            it.operation == operation && it.fd.is_none_or(|fd| descriptors.field(fd, "ino:") == Some(ino))
+        })
+        .partition(|it| it.offset.is_none());
+    let begins_here = |it: &&Submission| it.offset == Some(offset);
+    if !seen.has_hidden && at_position.is_empty() && at_offsets.iter().any(begins_here) {
+        return false;
+    }
+    // The position of a registered file may show nowhere, and an append does not begin at it.
+    if at_position.iter().any(|it| it.fd.is_none() || is_append || it.flags & libc::RWF_APPEND as u32 != 0) {
+        return true;
+    }
+    let all = descriptors.list().into_iter();
+    let positions = Vec::from_iter(all.filter_map(|fd| {
+        descriptors.field(fd, "ino:").filter(|it| *it == ino).and_then(|_| descriptors.field(fd, "pos:"))
+    }));
+    let covers = |it: &&Submission| {
+        it.offset
+            .and_then(|start| offset.checked_sub(start))
+            .is_some_and(|before| before < total(&it.segments(&memory)))
     };
-    let entries = Vec::from_iter(seen.all.iter().filter(fits));
-    !entries.is_empty()
-        && entries.iter().all(|it| it.offset.is_none() && it.flags & libc::RWF_APPEND as u32 == 0)
+    if positions.is_empty() { !at_offsets.iter().any(covers) } else { positions.contains(&offset) }
+}
+
+fn has_offset((number, [_, _, _, offset, ..]): Call) -> bool {
+    use libc::{SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwrite64, SYS_pwritev, SYS_pwritev2};
+    let takes_one =
+        [SYS_pread64, SYS_preadv, SYS_preadv2, SYS_pwrite64, SYS_pwritev, SYS_pwritev2].contains(&number);
+    number == libc::SYS_io_submit || takes_one && offset != u64::MAX
 }
 
 /// See [`Callers::asks_to_truncate`](allmend_fuse::Callers::asks_to_truncate).

@@ -78,21 +78,12 @@ impl Callers for Device {
         allmend_env::timeout(LOOK_MAX, look).map(|it| !matches!(it, Ok(Ok(false)))).boxed_local()
     }
 
-    fn goes_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, bool> {
-        let Transfer { thread, is_after_ring, .. } = transfer;
+    fn may_go_by_position(&self, transfer: Transfer) -> LocalBoxFuture<'static, bool> {
         let look = async move {
             allmend_env::failpoint("mount.position.before_look").await;
-            spawn_blocking(move || writers::goes_by_position(transfer)).await.ok()
+            spawn_blocking(move || writers::may_go_by_position(transfer)).await.ok()
         };
-        // In doubt it does, if a ring is known to be involved.
-        let guess = move || is_after_ring || procfs::is_ring_worker(thread);
-        allmend_env::timeout(LOOK_MAX, look)
-            .map(move |it| it.ok().flatten().unwrap_or_else(guess))
-            .boxed_local()
-    }
-
-    fn is_in_queued_try(&self, thread: u32) -> LocalBoxFuture<'static, bool> {
-        spawn_blocking(move || syscall::is_in_queued_try(thread)).map(|it| it.unwrap_or(true)).boxed_local()
+        allmend_env::timeout(LOOK_MAX, look).map(move |it| it.ok().flatten().unwrap_or(true)).boxed_local()
     }
 
     fn asks_to_truncate(&self, thread: u32, size: u64) -> LocalBoxFuture<'static, Option<bool>> {

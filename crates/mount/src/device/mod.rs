@@ -7,6 +7,7 @@
 pub mod board;
 mod callers;
 mod copies;
+pub mod habits;
 mod held_pages;
 pub mod notifier;
 mod order;
@@ -201,8 +202,8 @@ impl Kernel for Device {
         events(&self.fd).contains(PollFlags::ERR)
     }
 
-    fn passes_on_syncs(&self) -> bool {
-        self.connection.major != 0
+    fn habits(&self) -> allmend_fuse::Habits {
+        habits::seen()
     }
 
     fn learn_generations(&self, of: allmend_fuse::Generations) {

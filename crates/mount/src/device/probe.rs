@@ -24,10 +24,12 @@ use rustix::process::{Pid, WaitOptions, waitpid};
 use zerocopy::IntoBytes;
 
 use crate::device;
+use crate::device::habits::{self, Trials};
 use crate::device::own_calls::open_handle;
 use crate::mountpoint::{Kind, mount_nowhere};
 
-/// The version of FUSE in Linux 6.18, the first to tell a mount on a block device of `sync`.
+/// The version of FUSE in Linux 6.18, the first to tell a mount on a block device of `sync`. It only spares older
+/// kernels a loop device: the node counts on no `sync` until it has heard one.
 const MINOR_SYNCING_BLOCK_MOUNTS: u32 = 45;
 
 const FILE: NodeId = NodeId(2);
@@ -63,12 +65,16 @@ pub fn probe(terms: Terms) -> io::Result<Kind> {
     };
     // The mount now ends with the child.
     drop(root);
-    let served = serve(&device, terms);
+    let mut trials = Trials::default();
+    let served = serve(&device, terms, &mut trials);
     drop(device);
     let status = rustix::io::retry_on_intr(|| waitpid(child, WaitOptions::empty()))?;
     let kind = served?;
     match status.and_then(|(_, status)| status.exit_status()) {
-        Some(0) => Ok(kind),
+        _ if trials.have_begun => {
+            trials.finish();
+            Ok(kind)
+        }
         step => {
             let habit = step.and_then(|step| HABITS.get(step as usize - 1)).unwrap_or(&HABITS[0]);
             Err(io::Error::other(format!(
@@ -110,11 +116,15 @@ fn try_habits(root: BorrowedFd<'_>) -> Result<i32, Errno> {
     if open_handle(&cached, (KEPT, 0)).is_ok() {
         find()?;
     }
-    Ok(habits.iter().position(|is_there| !is_there).map_or(0, |index| index as i32 + 2))
+    if let Some(index) = habits.iter().position(|is_there| !is_there) {
+        return Ok(index as i32 + 2);
+    }
+    habits::try_all(root);
+    Ok(0)
 }
 
 /// Answers the child until its mount has gone.
-fn serve(device: &OwnedFd, terms: Terms) -> io::Result<Kind> {
+fn serve(device: &OwnedFd, terms: Terms, trials: &mut Trials) -> io::Result<Kind> {
     let mut kind = Kind::Plain;
     let attr = |size| Attr { ino: FILE.0, size, mode: libc::S_IFREG | 0o666, nlink: 1, ..Default::default() };
     let (mut buffer, mut getattrs, mut finds) = (vec![0; REQUEST_BYTES_MAX], 0, 0);
@@ -125,6 +135,7 @@ fn serve(device: &OwnedFd, terms: Terms) -> io::Result<Kind> {
             Err(errno) => return Err(errno.into()),
         };
         let reply = match request.opcode() {
+            _ if trials.take(device, &request) => continue,
             Some(Opcode::Init) => {
                 let (mut answer, features, minor) = agree(&mut request, terms, 1)?;
                 if minor >= MINOR_SYNCING_BLOCK_MOUNTS && features & abi::feature::HAS_SYNCFS == 0 {

@@ -52,7 +52,6 @@ pub struct Heir {
     pub(crate) mountpoint: Mountpoint,
     pub(crate) gate: Option<Gate>,
     pub(crate) features: Features,
-    pub(crate) first_request: Vec<u8>,
     pub(crate) root: FileId,
     pub(crate) tables: Rc<Tables>,
     /// No earlier node has sent a reply since.
@@ -98,12 +97,11 @@ impl Heir {
             device,
             mountpoint,
             gate: descriptors.next().map(|group| Gate(group.into())),
-            first_request: mounted.first_request.clone(),
             root: zerocopy::transmute!(mounted.root),
             tables: Tables::open(link.memory).ok_or_else(memory::other_layout)?.into(),
             began: now(),
             predecessor,
-            kernel_resends: kernel_resends(&mounted.first_request, options),
+            kernel_resends: kernel_resends(options),
             held: Rc::default(),
         };
         if has_no_watchdog() {

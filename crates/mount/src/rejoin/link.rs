@@ -11,10 +11,8 @@ use allmend_cluster::LastBeat;
 use allmend_format::slot::ReservationKey;
 use allmend_format::{NodeId, Slot, VolumeId};
 use allmend_fs::Fs;
-use allmend_fuse::protocol::abi::{InHeader, InitIn};
 use allmend_fuse::tables::{Field, Header, Tables};
 use allmend_fuse::{Adapter, Precautions};
-use zerocopy::FromBytes;
 
 use super::channel::{Channel, Message, Mounted};
 use super::jobs::Barred;
@@ -26,9 +24,6 @@ use crate::watchdog::Relief;
 
 /// It is set for a process whose standard input leads to its supervisor.
 pub const SUPERVISED: &str = "ALLMEND_SUPERVISED";
-
-/// The version of FUSE in Linux 6.9.
-const MINOR_RESENDING: u32 = 40;
 
 /// How a node ends, as its exit code tells its supervisor.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -138,13 +133,12 @@ impl Link {
         (adapter, device): (&Adapter, &Device),
         mountpoint: &Mountpoint,
         tables: Option<Rc<Tables>>,
-        first_request: &[u8],
         options: &Options,
     ) -> io::Result<()> {
         let tables =
             tables.or_else(|| Tables::open(self.memory).map(Rc::new)).ok_or_else(memory::other_layout)?;
         let Care { confirm_within, is_exported } = self.care;
-        let kernel_resends = kernel_resends(first_request, options);
+        let kernel_resends = kernel_resends(options);
         if !kernel_resends {
             device.keep_copies(&tables);
         }
@@ -223,9 +217,8 @@ impl Link {
     }
 }
 
-pub(super) fn kernel_resends(first_request: &[u8], options: &Options) -> bool {
-    let offer = first_request.get(size_of::<InHeader>()..).and_then(|it| InitIn::read_from_prefix(it).ok());
-    !options.oldest_kernel && offer.is_some_and(|(offer, _)| offer.minor >= MINOR_RESENDING)
+pub(super) fn kernel_resends(options: &Options) -> bool {
+    !options.oldest_kernel && crate::device::habits::seen().resends_requests
 }
 
 fn pid_namespace() -> io::Result<u64> {

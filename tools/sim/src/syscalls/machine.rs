@@ -94,7 +94,8 @@ impl Machine {
         let features = earlier.unwrap_or_else(|| {
             let init = self.device.try_read().expect("the kernel starts the connection");
             let terms = Terms { oldest_kernel: false, mappings: Mappings::AsOffered };
-            allmend_fuse::handshake(&**self, &init, terms).expect("the kernel is new enough")
+            let agreed = allmend_fuse::handshake(&**self, &init, terms).expect("the kernel is new enough");
+            allmend_fuse::Features { tells_of_syncs: true, ..agreed }
         });
         let adapter = Adapter::new(fs.clone(), self.clone(), features);
         self.adapter.get_or_init(|| Rc::downgrade(&adapter));
@@ -381,8 +382,15 @@ impl allmend_fuse::Kernel for Machine {
         false
     }
 
-    fn passes_on_syncs(&self) -> bool {
-        true
+    fn habits(&self) -> allmend_fuse::Habits {
+        allmend_fuse::Habits {
+            copies_raise_size: self.release >= Release(6, 6),
+            drops_after_write_back: self.release >= Release(6, 16),
+            notifications_await_lock: true,
+            resends_requests: true,
+            rings_move_position: true,
+            direct_rings_move_position: true,
+        }
     }
 
     fn learn_generations(&self, _of: Generations) {}

@@ -82,7 +82,7 @@ impl Cache {
         let (mut patience, mut blocked, mut was_out_of_reach) = (8 * RETRY, Duration::ZERO, false);
         loop {
             self.finish_sent_write_backs(inode.file.pages()).await;
-            if self.features.drops_after_write_back || !self.is_in_use(inode) {
+            if self.features.habits.drops_after_write_back || !self.is_in_use(inode) {
                 return Ok(());
             }
             // While there is a copy, this call waits for the inode's lock, which may not come before we are done. So

@@ -48,10 +48,7 @@ fn play_on_kernel(drops_after_write_back: bool, scene: impl AsyncFnOnce(&Slow, &
             asks_for_handles: false,
             expires_dentries: true,
             maps_direct_files: true,
-            drops_after_write_back,
-            copies_raise_size: false,
-            rereads_from_start: false,
-            keeps_position: false,
+            habits: crate::Habits { drops_after_write_back, ..Default::default() },
             tells_of_syncs: true,
             cuts_writes_at_pages: None,
         };

@@ -8,6 +8,7 @@ use zerocopy::FromBytes;
 use super::admission::Kind;
 use super::{Member, RESENT, Succession};
 use crate::cache::inodes::Inode;
+use crate::calls::compat::io_uring::RingRecord;
 use crate::calls::handles::rights_for;
 use crate::calls::{Adapter, Answer};
 use crate::protocol::abi::{Attr, NodeId, Opcode, OpenOut};
@@ -41,6 +42,9 @@ const HAS_LOST_WRITE: u64 = 1 << 35;
 const IS_SOUND: u64 = 1 << 40;
 /// Its next `WRITE` is the first of a call.
 const IS_BETWEEN_CALLS: u64 = 1 << 41;
+/// These two are its [`RingRecord`].
+const MAY_BE_CONTINUED: u64 = 1 << 56;
+const IS_POSITION_IN_DOUBT: u64 = 1 << 57;
 
 #[derive(Clone, Copy)]
 pub struct Descriptor(pub Record);
@@ -90,6 +94,13 @@ impl Descriptor {
 
     pub fn may_be_in_a_call(self) -> bool {
         !self.has(IS_BETWEEN_CALLS)
+    }
+
+    pub fn ring_use(self) -> RingRecord {
+        RingRecord {
+            may_be_continued: self.has(MAY_BE_CONTINUED),
+            is_position_in_doubt: self.has(IS_POSITION_IN_DOUBT),
+        }
     }
 
     pub fn is_unnamed(self) -> bool {
@@ -186,6 +197,17 @@ impl Succession {
 }
 
 impl Adapter {
+    /// Brings the [`RingRecord`] of the descriptor `handle` up to date.
+    pub(in crate::calls) fn record_ring_use(&self, handle: u64) {
+        let descriptor = self.succession.get().and_then(|it| it.descriptors.borrow().get(&handle).copied());
+        if let (Some(Descriptor(record)), Ok(open)) = (descriptor, self.handle(handle)) {
+            let RingRecord { may_be_continued, is_position_in_doubt } = open.ring.record();
+            let flags = MAY_BE_CONTINUED * u64::from(may_be_continued)
+                + IS_POSITION_IN_DOUBT * u64::from(is_position_in_doubt);
+            record.set(FLAGS, record.get(FLAGS) & !(MAY_BE_CONTINUED | IS_POSITION_IN_DOUBT) | flags);
+        }
+    }
+
     /// Whether the descriptor `handle` of `inode` would cost its job something if the node were fenced.
     pub(super) fn has_locks_or_pages(
         &self,

@@ -169,11 +169,7 @@ impl Callers for Machine {
         Box::pin(async { false })
     }
 
-    fn goes_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn is_in_queued_try(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+    fn may_go_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
 

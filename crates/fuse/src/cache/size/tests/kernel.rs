@@ -113,8 +113,8 @@ impl Kernel for Slow {
         false
     }
 
-    fn passes_on_syncs(&self) -> bool {
-        true
+    fn habits(&self) -> crate::Habits {
+        crate::Habits::default()
     }
 
     fn learn_generations(&self, _of: Generations) {}
@@ -256,11 +256,7 @@ impl Callers for Slow {
         Box::pin(async { false })
     }
 
-    fn goes_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, bool> {
-        Box::pin(async { false })
-    }
-
-    fn is_in_queued_try(&self, _thread: u32) -> LocalBoxFuture<'static, bool> {
+    fn may_go_by_position(&self, _transfer: Transfer) -> LocalBoxFuture<'static, bool> {
         Box::pin(async { false })
     }
 
