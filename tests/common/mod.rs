@@ -60,6 +60,12 @@ pub fn has_linux(version: [u32; 2]) -> bool {
     release.split(['.', '-']).map_while(|part| part.parse::<u32>().ok()).take(2).ge(version)
 }
 
+/// The options with which a mount's writes are cut after 256 pages, whatever this machine allows.
+pub fn options_for_cut_writes() -> Vec<&'static str> {
+    let limit = std::fs::read_to_string("/proc/sys/fs/fuse/max_pages_limit");
+    Vec::from_iter(limit.is_ok_and(|it| it.trim() != "256").then_some("--oldest-kernel"))
+}
+
 pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(2, usize::from)
 }

@@ -323,6 +323,10 @@ fn a_busy_io_uring_can_overwrite_what_another_node_is_adding() {
     });
 }
 
+fn farm_that_cuts_writes() -> Farm {
+    Farm::with(2, Setup { mount_options: crate::common::options_for_cut_writes(), ..Setup::default() })
+}
+
 /// The other node appends between the first of the call's three requests and the second.
 fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> String {
     let node = farm.node(0);
@@ -340,7 +344,7 @@ fn append_inside(farm: &Farm, call: impl FnOnce(&[IoSlice<'_>]) + Send) -> Strin
 
 #[test]
 fn an_append_of_many_segments_is_not_torn_by_another_nodes() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let mut log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
     let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 600));
     assert_eq!(found, "a".repeat(600) + "b");
@@ -434,14 +438,14 @@ fn an_append_by_flag_whose_buffer_changes_meanwhile_is_written_once() {
     append_by_flag(&log, b"a");
     let change = |last: &File| last.write_all_at(b"z", 0).unwrap();
     append_while_the_buffer_changes(&farm, &log, change, |count| assert_eq!(count, 600));
-    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "a".repeat(600) + "z");
+    assert_eq!(fs::read_to_string(farm.path(1, "log")).unwrap(), "a".repeat(601));
     drop((log, reader));
     farm.finish();
 }
 
 #[test]
 fn an_append_that_goes_where_a_short_one_ended_is_written() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let log = File::options().append(true).create(true).open(farm.path(0, "log")).unwrap();
     let take_away = |last: &File| last.set_len(0).unwrap();
     append_while_the_buffer_changes(&farm, &log, take_away, |count| {
@@ -483,7 +487,7 @@ os.writev(os.open(sys.argv[2], os.O_WRONLY | os.O_CREAT | os.O_APPEND), [b'a'] *
 
 #[test]
 fn a_first_append_by_flag_of_many_segments_is_not_torn() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let log = File::create(farm.path(0, "log")).unwrap();
     let found = append_inside(&farm, |parts| _ = pwritev2(&log, parts, 0, ReadWriteFlags::APPEND).unwrap());
     assert_eq!(found, "a".repeat(600) + "b", "the log");
@@ -491,7 +495,7 @@ fn a_first_append_by_flag_of_many_segments_is_not_torn() {
 
 #[test]
 fn a_write_of_many_segments_at_an_offset_is_not_torn() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let mut log = File::create(farm.path(0, "log")).unwrap();
     let found = append_inside(&farm, |parts| assert_eq!(log.write_vectored(parts).unwrap(), 600));
     assert_eq!(found, "a".repeat(600) + "b");
@@ -499,16 +503,52 @@ fn a_write_of_many_segments_at_an_offset_is_not_torn() {
 
 #[test]
 fn a_write_of_many_segments_from_a_shared_mapping_is_not_torn() {
-    known_bug("scattered-write-is-torn", "the log", || {
-        let (farm, source) = (Farm::new(2), tempfile::tempfile().unwrap());
-        source.write_all_at(b"a", 0).unwrap();
-        let (mut log, mapping) = (File::create(farm.path(0, "log")).unwrap(), Mapping::new(&source, 1, true));
-        // SAFETY: only the kernel reads it, and the mapping outlives the call.
-        #[allow(unsafe_code)]
-        let part = IoSlice::new(unsafe { std::slice::from_raw_parts(mapping.address(), 1) });
-        let found = append_inside(&farm, |_| _ = log.write_vectored(&[part; 600]).unwrap());
-        assert_eq!(found, "a".repeat(600) + "b", "the log");
-    });
+    let (farm, source) = (farm_that_cuts_writes(), tempfile::tempfile().unwrap());
+    source.write_all_at(b"a", 0).unwrap();
+    let (mut log, mapping) = (File::create(farm.path(0, "log")).unwrap(), Mapping::new(&source, 1, true));
+    // SAFETY: only the kernel reads it, and the mapping outlives the call.
+    #[allow(unsafe_code)]
+    let part = IoSlice::new(unsafe { std::slice::from_raw_parts(mapping.address(), 1) });
+    let found = append_inside(&farm, |_| _ = log.write_vectored(&[part; 600]).unwrap());
+    assert_eq!(found, "a".repeat(600) + "b", "the log");
+}
+
+/// Prints the results of vectored writes by AIO, by a ring and from a mapping of the volume, and then the file's size.
+const WRITES_THAT_CANNOT_BE_FETCHED: &str = "import ctypes, mmap, os, struct, sys
+count, length = map(int, sys.argv[1:])
+call, long, at = ctypes.CDLL(None).syscall, ctypes.c_long, ctypes.addressof
+log, data = os.open('0/log', os.O_WRONLY | os.O_CREAT | os.O_TRUNC), mmap.mmap(-1, 1 << 20)
+segments = (long * (2 * count))(*[at(ctypes.c_char.from_buffer(data)) + 1, length] * count)
+context, event = long(), (long * 4)()
+block = ctypes.create_string_buffer(struct.pack('16xHhIQQq16x', 8, 0, log, at(segments), count, 0))
+assert call(206, 1, ctypes.byref(context)) == 0 and call(209, context, 1, ctypes.byref(long(at(block)))) == 1
+call(208, context, 1, 1, event, None)
+layout = (ctypes.c_uint32 * 30)()
+ring = call(425, 1, layout)
+queues, entries = mmap.mmap(ring, 4096), mmap.mmap(ring, 64, offset=0x10000000)
+entries[:28] = struct.pack('BBHiQQI', 2, 0, 0, log, 0, at(segments), count)
+struct.pack_into('I', queues, layout[11], 1)
+call(426, ring, 1, 1, 1, None, None)
+source = memoryview(mmap.mmap(os.open('0/source', os.O_RDONLY), 0, mmap.MAP_PRIVATE))
+try: mapped = os.writev(log, [source[1:1 + length]] * count)
+except OSError as error: mapped = -error.errno
+print(event[2], struct.unpack_from('Qi', queues, layout[25])[1], mapped, os.stat('1/log').st_size)";
+
+#[test]
+#[cfg(target_arch = "x86_64")]
+fn a_write_of_many_segments_that_cannot_be_kept_whole_fails_and_a_large_one_goes_on() {
+    let farm = farm_that_cuts_writes();
+    fs::write(farm.path(0, "source"), [1; 17 * PAGE]).unwrap();
+    for (shape, expected) in [
+        (["600", "1"], "-22 -22 -22 0"),
+        (["256", "1"], "256 256 256 256"),
+        (["16", "65536"], "1048576 1048576 1048576 1048576"),
+    ] {
+        let mut python = std::process::Command::new("python3");
+        python.args(["-c", WRITES_THAT_CANNOT_BE_FETCHED]).args(shape).current_dir(farm.dir().join("mnt"));
+        assert_eq!(farm.run_command(python).expect_success().trim(), expected);
+    }
+    farm.finish();
 }
 
 #[test]
@@ -528,7 +568,7 @@ for round in range(40):
 
 #[test]
 fn a_killed_node_leaves_no_half_of_an_append_of_many_segments() {
-    let farm = Farm::new(2);
+    let farm = farm_that_cuts_writes();
     let (node, mut options) = (farm.node(0), File::options());
     let mut log =
         options.append(true).create(true).custom_flags(libc::O_SYNC).open(node.path("log")).unwrap();

@@ -1,27 +1,25 @@
 //! Jobs that have lost nothing at a takeover, and that fail nevertheless.
 
-use allmend_env::{known_bug, known_race};
+use allmend_env::known_bug;
 
 use super::rig::{Fault, Rig};
 
-/// The machine's settings decide into how many pieces a write is cut.
 #[test]
 fn a_lone_appender_outlasts_a_kill_between_its_pieces() {
-    known_race("a-lone-appender-is-barred", "job: EIO", || {
-        let rig = Rig::new(&[]);
-        let job = rig.job(
-            "put('log'); fd = os.open('log', os.O_WRONLY | os.O_APPEND); data = b'x' * (1 << 20); pause()
-attempt('write', lambda: os.write(fd, data)); attempt('job', lambda: put('done'))",
+    let rig = Rig::new(&crate::common::options_for_cut_writes());
+    let job = rig.job(
+            "put('log'); fd = os.open('log', os.O_WRONLY | os.O_APPEND | os.O_TRUNC); data = b'x' * (1 << 20); pause()
+attempt('write', lambda: os.write(fd, data)); attempt('again', lambda: os.write(fd, data)); attempt('job', lambda: put('done'))",
         );
-        for step in ["fuse.write.before_reply", "fuse.write.begin"] {
-            rig.set_failpoints(&format!("{step} hold"));
-            job.go("half");
-            rig.node(0).wait_for_failpoint(step);
-        }
-        rig.replace_node(Fault::Kill, || {});
-        job.expect(&["write: 1048576", "job: done"]);
-        rig.finish();
-    });
+    for step in ["fuse.write.before_reply", "fuse.write.begin"] {
+        rig.set_failpoints(&format!("{step} hold"));
+        job.go("half");
+        rig.node(0).wait_for_failpoint(step);
+    }
+    rig.replace_node(Fault::Kill, || {});
+    job.expect(&["write: 1048576", "again: 1048576", "job: done"]);
+    assert_eq!(std::fs::metadata(rig.path(1, "log")).unwrap().len(), 2 << 20);
+    rig.finish();
 }
 
 #[test]

@@ -69,6 +69,19 @@ impl OpenFile {
     }
 }
 
+/// The error for a `call` that could be torn. After a later piece `fuse_direct_io` returns the count so far in its place.
+fn refusal_of_scattered(open: &OpenFile, call: &WriteCall) -> Errno {
+    if call.whole.is_some() {
+        // Its next try is known to begin a call.
+        return Errno::INTR;
+    }
+    tracing::warn!(
+        "a write of many segments to inode {} fails, since it cannot be kept whole; join the segments, or raise fs.fuse.max_pages_limit",
+        open.handle.file()
+    );
+    Errno::INVAL
+}
+
 impl Adapter {
     /// Puts a write in its place. Returns whether that may have been another than its offset. `found` compares the size
     /// that its call has found with that offset.
@@ -84,6 +97,11 @@ impl Adapter {
             (Writing { inode, open, write, sender }, &self.cache.kernel, write.offset);
         if let Some(append) = inode.file.pages().pieces.continued_by(inode.id, write)
             && Box::pin(self.put_later_piece(&writing, &append)).await?
+        {
+            return Ok(true);
+        }
+        if open.written_ahead.get().is_some()
+            && Box::pin(self.was_written_by_earlier_node(open, write)).await?
         {
             return Ok(true);
         }
@@ -109,6 +127,10 @@ impl Adapter {
         // A later piece can look just like the first.
         let serial = call.as_ref().and_then(|it| it.serial);
         let is_first = !open.may_be_in_a_call.get() || open.is_new_call(serial);
+        if let Some(call) = call.as_ref().filter(|it| it.is_scattered && !(is_first && it.whole.is_some())) {
+            open.may_be_in_a_call.set(false);
+            return Err(refusal_of_scattered(open, call));
+        }
         open.may_be_in_a_call.set(may_be_cut && call.as_ref().is_some_and(|it| it.may_go_on));
         open.last_call.set(serial);
         let mut at = match () {
@@ -211,12 +233,14 @@ impl Adapter {
         if ended == Ended::Yes { Ok(false) } else { Err(Errno::IO) }
     }
 
-    /// Notes that all of a call has gone to `start`. A successor would write its other pieces again, so until those are
-    /// answered the job ends with this node.
+    /// Notes that all of a call has gone to `start`. If a successor cannot be told which requests are its other pieces, the
+    /// job ends with this node until those are answered.
     fn expect_pieces(&self, &Writing { inode, open, write, .. }: &Writing<'_>, start: u64, whole: &Bytes) {
         let (file, bytes_to_come) = (inode.file.clone(), (whole.len() - write.data.len()) as u64);
         let append = file.pages().pieces.begin(inode.id, write, start, bytes_to_come, Some(whole.clone()));
-        let (kernel, stake) = (self.cache.kernel.clone(), self.stake_job_of(write.thread));
+        let is_recorded = self.record_written_ahead(open, write.offset..write.offset + whole.len() as u64);
+        let (kernel, stake) =
+            (self.cache.kernel.clone(), (!is_recorded).then(|| self.stake_job_of(write.thread)).flatten());
         open.may_be_in_a_call.set(false);
         spawn(async move {
             file.pages().pieces.follow(&append, &*kernel).await;

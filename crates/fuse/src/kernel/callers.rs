@@ -227,8 +227,11 @@ pub struct WriteCall {
     pub place: Place,
     /// How many bytes follow, if this looks like the first of several requests of a call that is no longer than one.
     pub bytes_to_come: u64,
-    /// All the bytes of such a call, if they begin with this request's, and no other process can take its buffer away.
+    /// All the bytes of such a call, if they could be fetched and begin with this request's.
     pub whole: Option<Bytes>,
+    /// Whether such a call is cut for the number of its segments, rather than for its length: it has more segments than a
+    /// request has pages, or its first request is less than half full.
+    pub is_scattered: bool,
     /// False if this is seen to be no earlier request than the last of such a call.
     pub may_go_on: bool,
     /// Tells a call of several requests from every other: its thread, and how many writes that has finished.
@@ -238,7 +241,7 @@ pub struct WriteCall {
 impl WriteCall {
     /// One of which only the `place` is known.
     pub fn at(place: Place) -> Self {
-        Self { place, bytes_to_come: 0, whole: None, may_go_on: true, serial: None }
+        Self { place, bytes_to_come: 0, whole: None, is_scattered: false, may_go_on: true, serial: None }
     }
 }
 

@@ -37,6 +37,8 @@ pub enum Note {
     Strays,
     /// The directories whose records the latest renames have changed, each after the number of its request.
     Renamed,
+    /// The calls whose later pieces have been written with their first.
+    WrittenAhead,
     /// A request with this number, which the kernel cannot send again.
     Request(u64),
 }
@@ -51,6 +53,7 @@ impl Note {
             Self::Closes => 3,
             Self::Strays => 8,
             Self::Renamed => 10,
+            Self::WrittenAhead => 15,
             Self::Request(unique) => Self::FIRST_REQUEST + unique,
         }
     }

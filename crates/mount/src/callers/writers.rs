@@ -20,7 +20,8 @@ use crate::threads::spawn_blocking;
 pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> WriteCall {
     let call = if write.is_answered { registers(write.thread) } else { registers_of_waiter(write.thread) };
     let memory = Memory::of(write.thread);
-    let placed = WriteCall::at;
+    // None of these is written ahead, so none leaves its descriptor's next request in doubt.
+    let placed = |place| WriteCall { may_go_on: false, ..WriteCall::at(place) };
     let (segments, flags) = match call {
         Some((libc::SYS_write | libc::SYS_pwrite64, [_, address, count, ..])) => {
             (memory.buffer(false, address, count), 0)
@@ -35,12 +36,18 @@ pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> W
             return placed(place_by(write, 0));
         }
         Some((FOREIGN, _)) if !write.is_appender => return placed(Place::Doubtful),
-        _ if !needs_place => return placed(Place::Unknown),
+        _ if write.is_answered => return WriteCall::at(Place::Unknown),
         _ => {
-            return placed(match submissions(write.thread, call, &memory) {
-                Some(seen) => place_among(write, &seen, &memory),
-                None => Place::Unknown,
-            });
+            let Some(seen) = submissions(write.thread, call, &memory) else {
+                return WriteCall::at(Place::Unknown);
+            };
+            let entries = writes_among(write, &seen);
+            let place = if needs_place {
+                place_among(write, &entries, seen.has_hidden, &memory)
+            } else {
+                Place::Unknown
+            };
+            return WriteCall { is_scattered: is_scattered_among(write, &entries, &memory), ..placed(place) };
         }
     };
     let is_short = total(&segments) <= TRANSFER_BYTES_MAX as u64;
@@ -50,7 +57,7 @@ pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> W
     let length = if is_first { total(&segments).min(room_for(write)) } else { 0 };
     let bytes_to_come = length.saturating_sub(write.data.len() as u64);
     let is_wanted =
-        bytes_to_come > 0 && !write.is_answered && is_private(write.thread, &segments, connection);
+        bytes_to_come > 0 && !write.is_answered && can_be_fetched(write.thread, &segments, connection);
     let mut whole =
         is_wanted.then(|| memory.gather(&segments)).flatten().filter(|it| it.starts_with(&write.data));
     whole.iter_mut().for_each(|it| it.truncate(length as usize));
@@ -58,6 +65,8 @@ pub fn write_call(write: &Write, needs_place: bool, connection: Connection) -> W
         place: place_by(write, flags),
         bytes_to_come,
         whole: whole.map(Into::into),
+        is_scattered: is_scattered(&segments, write.cut_at_pages)
+            && room_for(write) > write.data.len() as u64,
         may_go_on: segments.is_empty() || before_last.contains(&write.data.len()),
         serial: before_last.first().and_then(|_| Some((write.thread, writes_finished(write.thread)?))),
     }
@@ -68,19 +77,33 @@ fn writes_finished(thread: u32) -> Option<u64> {
     counts.lines().find_map(|line| line.strip_prefix("syscw:")?.trim().parse().ok())
 }
 
-/// Whether these `segments` lie in no shared mapping, and in none of a file of the mount with this `connection`.
-fn is_private(thread: u32, segments: &[Range<u64>], connection: Connection) -> bool {
+/// See [`WriteCall::is_scattered`].
+fn is_scattered(segments: &[Range<u64>], pages: Option<u16>) -> bool {
+    total(segments) <= TRANSFER_BYTES_MAX as u64
+        && matches!(request_lengths(segments, pages)[..], [first, _, ..]
+            if first < TRANSFER_BYTES_MAX / 2 || pages.is_some_and(|it| segments.len() > it.into()))
+}
+
+/// Whether a scattered one of these `entries` begins with a request like `write`, and none is all of it.
+fn is_scattered_among(write: &Write, entries: &[&Submission], memory: &Memory) -> bool {
+    let (buffers, length) = (Vec::from_iter(entries.iter().map(|it| it.segments(memory))), write.data.len());
+    buffers.iter().any(|it| {
+        is_scattered(it, write.cut_at_pages) && request_lengths(it, write.cut_at_pages)[0] == length
+    }) && buffers.iter().all(|it| total(it) != length as u64)
+}
+
+/// Whether these `segments` lie in no mapping of the mount with this `connection`, for which the node would wait for itself.
+fn can_be_fetched(thread: u32, segments: &[Range<u64>], connection: Connection) -> bool {
     let our_device = format!("{:02x}:{:02x}", connection.major, connection.minor);
-    let shared = |line: &str| {
+    let ours = |line: &str| {
         let mut fields = line.split_ascii_whitespace();
-        let ((start, end), rights, device) =
-            (fields.next()?.split_once('-')?, fields.next()?, fields.nth(1)?);
-        (rights.ends_with('s') || device == our_device).then_some(hex(start)?..hex(end)?)
+        let ((start, end), device) = (fields.next()?.split_once('-')?, fields.nth(2)?);
+        (device == our_device).then_some(hex(start)?..hex(end)?)
     };
     let (maps, is_used) = (maps(thread), |it: Range<u64>| {
         segments.iter().any(|part| part.start.max(it.start) < part.end.min(it.end))
     });
-    !maps.is_empty() && !maps.lines().filter_map(shared).any(is_used)
+    !maps.is_empty() && !maps.lines().filter_map(ours).any(is_used)
 }
 
 fn place_by(write: &Write, flags: u32) -> Place {
@@ -92,15 +115,19 @@ fn place_by(write: &Write, flags: u32) -> Place {
     }
 }
 
-/// A write is moved to the end only if an append has its very bytes, and nothing else that could be it has.
-fn place_among(write: &Write, seen: &Submissions, memory: &Memory) -> Place {
+/// Those that may be writes to the file of `write`.
+fn writes_among<'a>(write: &Write, seen: &'a Submissions) -> Vec<&'a Submission> {
     let mut descriptors = Descriptors::of(write.thread);
-    let (appends, mut plain): (Vec<_>, Vec<_>) = seen
-        .all
-        .iter()
-        .filter(|it| it.operation == Operation::Write)
+    let writes = seen.all.iter().filter(|it| it.operation == Operation::Write);
+    writes
         .filter(|it| it.fd.and_then(|fd| descriptors.field(fd, "ino:")).is_none_or(|ino| ino == write.ino))
-        .partition(|it| place_by(write, it.flags) == Place::End);
+        .collect()
+}
+
+/// A write is moved to the end only if an append has its very bytes, and nothing else that could be it has.
+fn place_among(write: &Write, entries: &[&Submission], has_hidden: bool, memory: &Memory) -> Place {
+    let (appends, mut plain): (Vec<_>, Vec<_>) =
+        entries.iter().copied().partition(|it| place_by(write, it.flags) == Place::End);
     let is_long = |it: &Submission| request_lengths(&it.segments(memory), write.cut_at_pages).len() > 1;
     let reaches = |it: &Submission, start| {
         write.offset.checked_sub(start).is_some_and(|skipped| skipped < total(&it.segments(memory)))
@@ -116,7 +143,7 @@ fn place_among(write: &Write, seen: &Submissions, memory: &Memory) -> Place {
             && memory.gather(&segments).is_some_and(|it| it == write.data)
             || is_long(it)
     };
-    let has_no_append = appends.is_empty() && !seen.has_hidden;
+    let has_no_append = appends.is_empty() && !has_hidden;
     match (appends.iter().any(fits), plain.iter().any(|it| has_no_append || fits(it))) {
         (true, false) => Place::End,
         (false, true) => Place::Offset,

@@ -7,6 +7,7 @@
 //! call of its processes fails from then on.
 //!
 //! - `admission` is what each request passes on its way in and out.
+//! - `ahead` keeps a write that has come in pieces from being written twice.
 //! - `begun` finishes the changes that the last node had not answered.
 //! - `risks` keeps the list of who would lose something, and keeps it short.
 //! - `descriptors` keeps the table of what is open.
@@ -18,6 +19,7 @@
 //! - `takeover` is a successor's first work, and `handover` the last work of a node that is upgraded.
 
 mod admission;
+pub(super) mod ahead;
 mod begun;
 mod descriptors;
 mod directories;

@@ -247,6 +247,7 @@ impl Adapter {
             self.handles.as_number(number, || self.opened(inode, handle, flags, mapper));
             let open = self.handle(number).expect("it was added");
             open.may_be_in_a_call.set(descriptor.may_be_in_a_call());
+            open.written_ahead.set(super::ahead::WrittenAhead::through(inode.id, &self.succession().tables));
             open.ring.inherit(descriptor.ring_use());
             last = Some(to_wire(&attr));
         }
