@@ -24,7 +24,8 @@ prepare_guest() {
 #!/bin/busybox sh
 /bin/busybox --install -s /bin
 set -e
-for module in /modules/*; do insmod $module; done
+# Some are for other processors.
+for module in /modules/*; do insmod $module 2>/dev/null || true; done
 ip link set lo up
 mount -t 9p -o ro,trans=virtio,version=9p2000.L,msize=512000,cache=loose host /host
 mount --bind /host /plain
