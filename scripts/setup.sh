@@ -93,7 +93,7 @@ need_kernel() {
     newest) suites+=" trixie-backports" package+=/trixie-backports ;;
     *) echo "The kernel is 6.1, 6.12 or newest, not '$1'." >&2 && exit 2 ;;
     esac
-    need_packages qemu-system-x86 kmod debian-archive-keyring
+    need_packages qemu-system-x86 kmod debian-archive-keyring xz-utils
     [[ -d $dir ]] || from_suites "$suites" unpack_kernel "$dir" "$package"
 }
 
