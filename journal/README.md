@@ -97,7 +97,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [writable-mappings](decisions/writable-mappings.md): an option, so that by default the kernel holds no dirty page; and how the checkers judge cached reads.
 - [witnesses-of-dropped-pages](decisions/witnesses-of-dropped-pages.md): a copy into a dropped page fails the next confirmation.
 - [mappers](decisions/mappers.md): reads of a file that is mapped for writing go to its node, so that pinned pages stay.
-- [appends-in-pieces](decisions/appends-in-pieces.md): a cut write is written ahead from private memory, or else waits or ends short.
+- [appends-in-pieces](decisions/appends-in-pieces.md): a cut write is written ahead from its caller's memory, or else waits or ends short.
 - [kernel-caches](decisions/kernel-caches.md), [kernel-races](decisions/kernel-races.md): the first boundary, which those replaced, and what it taught.
 - [killed-callers](decisions/killed-callers.md): a killed caller is answered at once, and its call runs on unheard.
 - [threads](decisions/threads.md): three bounded pools, each with a reserve.
@@ -113,6 +113,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [simulation-model](decisions/simulation-model.md): record every answer, and search for an order afterwards.
 - [kernel-model](decisions/kernel-model.md): Linux, modelled behind the bytes of `/dev/fuse`, and held against the real one.
 - [recovery-tests](decisions/recovery-tests.md): stopping real processes at an exact step.
+- [guests-and-probes](decisions/guests-and-probes.md): tests on Debian's kernels under a clock of instructions, and probes in place of versions.
 - [running-the-tests](decisions/running-the-tests.md): namespaces for each test, and the steps side by side.
 - [one-rig](decisions/one-rig.md): one crate starts real clusters, and what stays apart.
 - [layout](decisions/layout.md): the crates, their folders, and the parts of the file system.

@@ -1,6 +1,6 @@
 # A small `writev` of many segments was not atomic
 
-Fixed under the packages' kernel setting, and [for synchronous writes from private memory](../decisions/appends-in-pieces.md#writing-ahead-again). Open for the others.
+Fixed under the packages' kernel setting, and [for synchronous writes](../decisions/appends-in-pieces.md#writing-ahead-again). The others [are refused](#whole-or-not-at-all).
 
 ## How it showed
 
@@ -27,8 +27,22 @@ If the look timed out, a later request with the same bytes as the first was take
 
 ## Test
 
-`an_append_of_many_segments_is_not_torn_by_another_nodes` and `…_stops_at_its_writers_limit`, in `exactness::appends`. For the rest, `a_write_of_many_segments_from_a_shared_mapping_is_not_torn` there.
+`an_append_of_many_segments_is_not_torn_by_another_nodes` and `…_stops_at_its_writers_limit`, in `exactness::appends`.
 
 ## Cost
 
 Each such append takes a look into `/proc` from another thread. On a loaded machine an append of 300 bytes took about 100 µs, and one of 200 bytes 20.
+
+## Whole, or not at all
+
+Shared memory was not written ahead, since it can vanish. But so can a private mapping of a file, and that case had its answer already. So now every buffer is fetched, except from the node's own mount, where it would wait for itself.
+
+A call that cannot be fetched fails with `EINVAL` before its first byte. To fail all of them would fail an ordinary unaligned write of 1 MiB by AIO. So only a *scattered* one does: it has over 256 segments, or its first request is less than half full.
+To write an asynchronous call ahead was not built, since a ring's entry may be of an operation that has ended.
+
+The tests are `a_write_of_many_segments_from_a_shared_mapping_is_not_torn` and `…_that_cannot_be_kept_whole_fails_and_a_large_one_goes_on`.
+
+## What is left
+
+A ring's write whose entry or list of segments has been reused shows nothing of its length. Its first piece is the same request as a whole write of 256 bytes or more, so to fail it would fail every such write of a busy ring.
+Only the kernel can help, and from 6.13 its setting does. If the look at a synchronous call takes over 3 s, its first piece is written and the call returns that count.

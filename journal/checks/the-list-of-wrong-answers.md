@@ -10,9 +10,9 @@ shows that only a change to Linux, Ganesha or Samba, or a power switch, can help
 
 | Line | Bug | End | How, and the test |
 |--:|---|---|---|
-| 18 | [a-ring-read-on-from-its-start](../bugs/a-ring-read-on-from-its-start.md) | open | |
-| 155 | [a-write-by-a-busy-ring-is-refused](../bugs/a-write-by-a-busy-ring-is-refused.md) | open | |
-| 156 | [a-ring-read-on-from-its-start](../bugs/a-ring-read-on-from-its-start.md) | open | |
+| 18 | [a-ring-read-on-from-its-start](../bugs/a-ring-read-on-from-its-start.md) | refused; one corner is outside, not yet checked | A probe turns the guards on, and a transfer at a position in doubt fails. [The corner](../bugs/a-ring-read-on-from-its-start.md#what-is-left). `exactness::rings::positions`, in the guests. |
+| 155 | [a-write-by-a-busy-ring-is-refused](../bugs/a-write-by-a-busy-ring-is-refused.md) | fixed | A probe sees whether the notification waits for the lock. Otherwise no time counts as proof. `an_append_by_a_busy_io_uring_overwrites_nothing_however_late_it_comes`; no kernel at hand lacks the lock. |
+| 156 | [a-ring-read-on-from-its-start](../bugs/a-ring-read-on-from-its-start.md) | fixed | The order of a ring's polls tells the rest of a short transfer, which is ended. `short_reads_in_chains_…` and `reads_that_a_takeover_interrupts_…`, in the guests. |
 
 ## Shared mappings
 
@@ -68,7 +68,7 @@ shows that only a change to Linux, Ganesha or Samba, or a power switch, can help
 
 | Line | Bug | End | How, and the test |
 |--:|---|---|---|
-| 49 | [scattered-write-is-torn](../bugs/scattered-write-is-torn.md) | open | |
+| 49 | [scattered-write-is-torn](../bugs/scattered-write-is-torn.md) | fixed or refused; one corner is outside, not yet checked | Shared memory is written ahead, and what cannot be fetched fails. [The corner](../bugs/scattered-write-is-torn.md#what-is-left). `…_from_a_shared_mapping_is_not_torn` and `…_that_cannot_be_kept_whole_fails_…`. |
 | 57 | [a-timeout-passed-for-proof-that-a-write-had-ended](../bugs/a-timeout-passed-for-proof-that-a-write-had-ended.md) | refused, in part | A fresh mount refuses an array without resets, and LIO with several portal groups or a given name: `a_mount_refuses_what_mkfs_does_…`, `lio_is_refused_…`. **Open:** a reset that does not wait, which no trial can show, and several portal groups on FreeBSD. |
 | 59 | [turning-features-on](../decisions/turning-features-on.md) | refused | Without the features of 0.2.0 a volume mounts only read-only: `a_volume_without_the_features_of_0_2_0_…`. Later ones are the operator's choice. |
 | 125 | [proving-a-fence](../decisions/proving-a-fence.md) | refused | By `check-disk`, and by the second machine's mount: `an_array_that_ties_names_to_addresses_…`. |
