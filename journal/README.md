@@ -182,7 +182,6 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [A refused change barred its job at a takeover](bugs/a-refusal-barred-its-job.md)
 - [An allocation said EIO at a takeover, though nobody else had touched its file](bugs/an-allocation-was-left-in-doubt.md)
 - [A thin disk stays full for a minute after a takeover](bugs/a-thin-disk-stays-full-after-a-takeover.md)
-- [A file's only writer is barred in an append that comes in pieces](bugs/a-lone-appender-is-barred.md)
 - [A bit that is flipped on the way slows a recovery](bugs/a-flipped-heartbeat-slows-a-recovery.md)
 - [A change of a job's own name says EIO at a takeover on a full volume](bugs/a-name-is-in-doubt-on-a-full-volume.md)
 - [A job that reads its own file by sendfile is barred](bugs/sendfile-barred-its-job.md)
@@ -269,6 +268,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 
 ### Fixed
 
+- [A file's only writer was barred in an append that comes in pieces](bugs/a-lone-appender-is-barred.md)
 - [An old loss failed calls that did not depend on it](bugs/an-old-loss-failed-later-calls.md)
 - [A crash left synced blocks without checksums](bugs/a-crash-left-synced-blocks-without-sums.md)
 - [A lost write showed another user's bytes](bugs/a-lost-write-showed-anothers-bytes.md)

@@ -84,6 +84,8 @@ The rule became: a transfer fails if it may begin at a position that was left be
 
 The rest is no longer answered from another offset. It is ended, so a mistake costs an error and never a byte. One bit in the descriptor's record tells a successor that some thread was between that poll and its try.
 
+The first version expected `POLLRDHUP` in the poll after waking. Debian's kernels leave that out for a write, so a short write still overwrote itself, in all three guests. No probe tries the order of these polls; only the guests do.
+
 For the position, the burden of proof was turned round. A ring's transfer is in doubt unless an entry has its offset and none lacks one, or no descriptor of the file is at that offset.
 Entries alone would not do: a busy ring reuses them, and a database that rewrites a page would get errors. Reads and writes share the doubt, which ends the `read` after a ring's write. A second bit hands it to a successor.
 

@@ -21,8 +21,10 @@ use crate::protocol::request::Request;
 
 const READABLE: u32 = (libc::POLLIN | libc::POLLRDNORM) as u32;
 const WRITABLE: u32 = (libc::POLLOUT | libc::POLLWRNORM) as u32;
-/// `IO_POLL_UNMASK`, without `POLLERR`.
-const ENDED: u32 = (libc::POLLHUP | libc::POLLNVAL | libc::POLLRDHUP) as u32;
+/// What a ring adds once it has been woken (`IO_POLL_UNMASK`).
+const ENDED: u32 = (libc::POLLHUP | libc::POLLNVAL) as u32;
+/// Kernels differ in when they add these.
+const IGNORED: u32 = (libc::POLLPRI | libc::POLLERR | libc::POLLRDHUP) as u32;
 
 /// Why a ring polls.
 #[derive(Clone, Copy)]
@@ -38,7 +40,7 @@ enum Poll {
 impl Poll {
     /// `None` for `poll`, `select` and `epoll`, which ask for other events.
     fn of(events: u32) -> Option<Self> {
-        let wanted = events & !((libc::POLLPRI | libc::POLLERR) as u32);
+        let wanted = events & !IGNORED;
         match wanted {
             _ if [libc::POLLIN as u32, libc::POLLOUT as u32].contains(&events) => Some(Self::BeforeTry),
             READABLE | WRITABLE => Some(Self::ToTryAgain { is_write: wanted == WRITABLE }),
@@ -68,11 +70,14 @@ pub(super) struct Tries {
     stages: RefCell<FxHashMap<u32, Stage>>,
     /// Set if an earlier node has served it: whether some thread was continuing.
     inherited: Cell<Option<bool>>,
+    /// Whether any may have been put to sleep. Until then, a poll like that after waking is a program's own.
+    may_have_slept: Cell<bool>,
 }
 
 impl Tries {
     pub fn inherit(&self, may_any_continue: bool) {
         self.inherited.set(Some(may_any_continue));
+        self.may_have_slept.set(true);
     }
 
     pub fn may_any_continue(&self) -> bool {
@@ -121,7 +126,9 @@ impl Tries {
             (Poll::BeforeTry, None) if self.inherited.get() == Some(true) => {
                 (Stage::Continuing { has_polled: true }, false)
             }
-            (Poll::AfterWaking, _) => (Stage::Continuing { has_polled: false }, false),
+            (Poll::AfterWaking, _) if self.may_have_slept.get() => {
+                (Stage::Continuing { has_polled: false }, false)
+            }
             (Poll::ToTryAgain { is_write }, _) if may_have_begun(is_write) => match is_worker() {
                 true => (Stage::Continuing { has_polled: true }, false),
                 false => (Stage::Fresh, true),
@@ -129,6 +136,7 @@ impl Tries {
             _ => (Stage::Fresh, false),
         };
         self.enter(thread, next);
+        self.may_have_slept.update(|may| may || must_sleep);
         must_sleep
     }
 }
