@@ -6,7 +6,7 @@
 #![allow(unsafe_code)]
 
 use std::ffi::CStr;
-use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsRawFd, BorrowedFd, OwnedFd};
 use std::sync::{OnceLock, mpsc};
 use std::thread::JoinHandle;
 use std::time::Duration;
@@ -22,9 +22,9 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::fs::{AtFlags, Mode, OFlags, StatxFlags, copy_file_range, openat, statx, tell};
 use rustix::io::Errno;
 use rustix::mm::{MapFlags, ProtFlags, mmap};
+use zerocopy::IntoBytes;
 
 use crate::callers::syscall::registers;
-use crate::watchdog::messages::Messenger;
 
 /// A file whose descriptors bypass the page cache, and one whose do not.
 const DIRECT: (NodeId, &CStr) = (NodeId(100), c"direct");
@@ -171,7 +171,8 @@ impl Trials {
         _ = rustix::io::write(device, &Reply::to_bytes(request.header.unique, &reply));
         if !std::mem::replace(&mut self.have_begun, true) {
             // No request is in hand, so none comes twice.
-            self.seen.resends_requests = Messenger(device.as_fd()).resend_requests();
+            let resend = abi::OutHeader::before(0, abi::NOTIFY_RESEND, 0);
+            self.seen.resends_requests = rustix::io::write(device, resend.as_bytes()).is_ok();
         }
         true
     }
