@@ -18,6 +18,7 @@ The scratch mount that each node already makes now tries six more habits (`mount
 | A notification waits for the inode's lock | assumed | Leave a write unanswered, and see the notifying thread sleep. |
 
 To judge the write-back by whether `POSIX_FADV_DONTNEED` drops the page was not built: a page can stay for other reasons, and that error would be the unsafe one.
+The first version held every write-back, and one mount in a guest took the full 5 s of its limit. Probably the kernel throttled the child's store until that write-back had ended. The child now says when to hold one.
 Stores past a file's end were cleared only with the new write-back, so there "missing" was not the safe answer. They are now cleared on every kernel.
 
 That a mount on a block device hears of `sync` was assumed from 7.45. A scratch loop device for each of a thousand nodes would be dear, so the node makes one `syncfs` on its real mount, and confirms every change until it has heard one.

@@ -12,7 +12,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use allmend_fuse::Habits;
-use allmend_fuse::protocol::abi::{self, Attr, NodeId, Opcode, OpenOut, SizeOut, TransferIn, opened};
+use allmend_fuse::protocol::abi::{self, Attr, NodeId, Opcode, OpenOut, SizeOut, opened};
 use allmend_fuse::protocol::notification::Notification;
 use allmend_fuse::protocol::reply::{Entry, Reply, Timeout};
 use allmend_fuse::protocol::request::Request;
@@ -34,7 +34,9 @@ const FILE_BYTES: u64 = 8;
 /// From Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
 
-const WRITE_BACK_HELD_MAX: Timespec = Timespec { tv_sec: 5, tv_nsec: 0 };
+/// Only after this lookup is a write-back held. Before it, the kernel may be throttling the child until that has ended.
+const HOLD: &CStr = c"hold";
+const WRITE_BACK_HELD_MAX: Timespec = Timespec { tv_sec: 1, tv_nsec: 0 };
 
 /// How often a thread may be found asleep on its way to a notification.
 const LOOKS_MAX: u32 = 100;
@@ -98,19 +100,24 @@ fn ring_moves_position(root: BorrowedFd<'_>, flags: OFlags) -> Option<bool> {
 
 /// A kernel that writes back a copy of the page is done with the page at once, though the request is unanswered.
 fn page_awaits_write_back(root: BorrowedFd<'_>) -> Option<bool> {
-    let (file, all, mut pages) = (open(root, CACHED.1, OFlags::RDWR)?, [0u64; 2], [0u64; 5]);
-    // SAFETY: the kernel chooses the address, and the arrays are a `cachestat_range` and a `cachestat`.
-    unsafe {
-        mmap(std::ptr::null_mut(), 1, ProtFlags::WRITE, MapFlags::SHARED, &file, 0)
-            .ok()?
-            .cast::<u8>()
-            .write_volatile(1);
-        libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
-        libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &all, &mut pages, 0);
-    }
-    open(root, c"counted", OFlags::PATH);
-    let [_cached, _dirty, under_write_back, ..] = pages;
-    Some(under_write_back == 1)
+    let file = open(root, CACHED.1, OFlags::RDWR)?;
+    // SAFETY: the kernel chooses the address.
+    let page = unsafe { mmap(std::ptr::null_mut(), 1, ProtFlags::WRITE, MapFlags::SHARED, &file, 0) }.ok()?;
+    let is_seen = |_| {
+        let (all, mut pages) = ([0u64; 2], [0u64; 5]);
+        // SAFETY: the page is mapped, and the arrays are a `cachestat_range` and a `cachestat`.
+        unsafe {
+            page.cast::<u8>().write_volatile(1);
+            open(root, HOLD, OFlags::PATH);
+            libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE);
+            libc::syscall(SYS_CACHESTAT, file.as_raw_fd(), &all, &mut pages, 0);
+        }
+        open(root, c"counted", OFlags::PATH);
+        let [_cached, _dirty, under_write_back, ..] = pages;
+        under_write_back == 1
+    };
+    // The kernel may write the page back by itself, too early.
+    Some((0..3).any(is_seen))
 }
 
 /// The parent's part.
@@ -119,6 +126,8 @@ pub(super) struct Trials {
     /// Whether the child has come as far as to these.
     pub have_begun: bool,
     seen: Habits,
+    /// Whether the last lookup was of [`HOLD`].
+    holds: bool,
     notifier: Option<JoinHandle<()>>,
 }
 
@@ -137,6 +146,7 @@ impl Trials {
         let reply = match request.opcode() {
             Some(Opcode::Lookup) => {
                 let name = request.clone().take_name().unwrap_or_default();
+                self.holds = name == HOLD.to_bytes();
                 if let Some((.., place)) = TRIALS.iter().find(|it| it.0.to_bytes() == name) {
                     *place(&mut self.seen) = true;
                 }
@@ -153,9 +163,7 @@ impl Trials {
             }
             Some(Opcode::Getattr) => Ok(Reply::Attributes(attr(inode), [Timeout::NONE])),
             Some(Opcode::Read) => Ok(Reply::Data(Bytes::from_static(b"r"))),
-            Some(Opcode::Write)
-                if request.peek().is_ok_and(|it: TransferIn| it.flags & abi::WRITE_CACHE != 0) =>
-            {
+            Some(Opcode::Write) if self.holds => {
                 // The child's next request says that it has looked at the page.
                 _ = poll(&mut [PollFd::new(device, PollFlags::IN)], Some(&WRITE_BACK_HELD_MAX));
                 one_byte()
