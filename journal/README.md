@@ -202,6 +202,7 @@ and [fixes-by-release](bugs/fixes-by-release.md) says which release fixed what.
 - [An NFS lookup fails while a link is pointed elsewhere](bugs/ganesha-reads-a-link-in-steps.md)
 - [A rename in an overlay left its file stale for good](bugs/an-overlay-was-contradicted.md)
 - [A call waited half a second for an absence that had ended](bugs/a-made-name-was-waited-out-as-absent.md)
+- [On Linux 6.12, a write outlasted the kill of its node](bugs/a-killed-nodes-write-hung-on-linux-6-12.md)
 - [On Linux 6.18, io_uring read the same bytes again and again](bugs/a-ring-read-on-from-its-start.md)
 - [`chown(-1, -1)` left a program's set-ID bits](bugs/a-chown-of-nothing-kept-the-set-id-bits.md)
 - [`process_vm_writev` into a shared mapping is lost](bugs/a-copy-into-a-mapping-was-lost.md)
