@@ -318,6 +318,17 @@ impl Features {
 mod tests {
     use super::*;
 
+    /// The incompatible flags that `docs/format.md` reserves. A feature that takes its flag removes it from both lists.
+    const RESERVED: &[u32] = &[3, 4, 5, 22, 23, 24, 25];
+
+    #[test]
+    fn a_reserved_flag_is_refused_as_unknown() {
+        for mask in RESERVED.iter().map(|bit| 1 << bit) {
+            let features = Features { incompatible: U64::new(mask), ..Features::default() };
+            assert_eq!(features.check_readable(), Err(SuperblockError::Incompatible(mask)));
+        }
+    }
+
     #[test]
     fn each_feature_has_flags_and_a_name_of_its_own() {
         assert_eq!(Features::KNOWN.incompatible.get().count_ones() as usize, Feature::ALL.len() + 3);

@@ -21,7 +21,7 @@ pub struct Protocols {
 impl Protocols {
     /// What this release speaks. A release that adds a message raises `newest`, and sends that message only
     /// to peers that have agreed on it. It raises `oldest` no further than the last release's `newest`.
-    pub const SPOKEN: Self = Self { oldest: 8, newest: 12 };
+    pub const SPOKEN: Self = Self { oldest: 8, newest: 13 };
 
     /// The first version in which a node hears that a file which it has open becomes a program.
     pub const NEW_PROGRAMS: u16 = 10;
