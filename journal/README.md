@@ -21,6 +21,7 @@ One file for each: the problem, the options with their figures, and the wrong gu
 - [early-fences](decisions/early-fences.md): a node that will rejoin states a short patience and lease, and more when it is late.
 - [crowds](decisions/crowds.md): a thousand nodes: unrest, witnesses, a clerk, one reset for all, 2,048 slots, and the drills on real processes.
 - [many-machines](decisions/many-machines.md): up to 1,024 nodes on 64 machines, and what stops the rate from growing.
+- [typed-questions](decisions/typed-questions.md): one enum of channels, and one `ask`.
 - [turning-features-on](decisions/turning-features-on.md): a feature is announced, and then active.
 - [multipath](decisions/multipath.md): several paths under one fence, and a proof in place of a timeout.
 - [choosing-paths](decisions/choosing-paths.md): two paths in use, and spares that stay logged in.

@@ -37,7 +37,7 @@ pub use error::{Error, Gone, Stopped};
 pub use latest::{Ended, Follower};
 pub use liveness::last_beat::LastBeat;
 pub use membership::doorstep::wait_for_peers;
-pub use peers::{Channel, Visit, fuzz_peer_bytes};
+pub use peers::{Channel, Class, UNSERVED, Visit, fuzz_peer_bytes};
 pub use recovery::Replay;
 pub use recovery::blockage::{BLOCKED_AFTER, Blockage};
 pub use recovery::fence::Fenced;

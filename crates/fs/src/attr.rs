@@ -9,17 +9,17 @@ use serde::{Deserialize, Serialize};
 use zerocopy::FromBytes;
 use zerocopy::IntoBytes;
 
-use crate::data::{Consulted, Question};
+use crate::data::{Consulted, Inquiry};
 use crate::inode::txn::Edit;
 use crate::inode::{Provisional, Shared, now, told_attr};
-use crate::{Attr, Caller, Capability, Error, Fs, Growth, Permissions, Result, Root, SetAttr, WRITE, peers};
+use crate::{Attr, Caller, Capability, Error, Fs, Growth, Permissions, Result, Root, SetAttr, WRITE};
 
 /// Asks a directory's owner, or a file's mapper, for its attributes.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Stat;
 
-impl Question for Stat {
-    const CHANNEL: Channel = peers::STAT;
+impl Inquiry for Stat {
+    const CHANNEL: Channel = Channel::Stat;
     const READS_ALL_NAMES: bool = true;
     /// The inode's fields.
     type Answer = bytes::Bytes;

@@ -39,7 +39,7 @@ impl Fs {
     pub(crate) async fn tell_of_new_owner(&self, nodes: Vec<NodeId>, file: FileId) {
         let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
         let tell = spawn(async move {
-            let tell = |node| fs.ask::<()>(node, peers::CHOWN_NOTICE, &file);
+            let tell = |node| fs.ask(node, peers::CHOWN_NOTICE, &file);
             join_all(nodes.into_iter().map(tell)).await;
         });
         _ = self.await_telling(file, tell.map(|_| Ok(()))).await;
@@ -55,7 +55,7 @@ impl Fs {
         }
         for node in self.cluster.view().members.iter().map(|member| member.node) {
             if node != self.cluster.me() && !openers.contains(&node) {
-                drop(self.cluster.call(node, peers::CHOWN_NOTICE, peers::encode(&file)));
+                self.notify(node, peers::CHOWN_NOTICE, &file);
             }
         }
     }
@@ -74,7 +74,7 @@ impl Fs {
                 };
                 tokio::select! {
                     biased;
-                    answer = fs.ask::<()>(node, peers::CHOWN_NOTICE, &dir) => answer.is_ok(),
+                    answer = fs.ask(node, peers::CHOWN_NOTICE, &dir) => answer.is_ok(),
                     _ = views.wait_for(has_no_lease) => false,
                 }
             };

@@ -17,12 +17,13 @@
 //! names is then locked and loaded like any other. The generation is keyed too, so it cannot be worked out.
 
 use allmend_cluster::Standing;
-use allmend_format::{Block, BlockAddr, BlockKind, FileId, NodeId, Protocols, SLOTS_MAX, SealKey, Slot};
+use allmend_format::{Block, BlockAddr, BlockKind, FileId, NodeId, SLOTS_MAX, SealKey, Slot};
 use bytes::Bytes;
 use futures::future::join_all;
 use zerocopy::IntoBytes;
 
 use crate::volume::READS_MAX;
+use crate::volume::unless_gone;
 use crate::{Attr, Error, Fs, Result, peers};
 
 const BLOCK_BITS: u32 = 40;
@@ -165,8 +166,8 @@ impl Fs {
             if node == self.cluster.me() {
                 return Ok(self.journaled_inode(addr));
             }
-            let answer = self.ask_since(Protocols::FILE_HANDLES, node, peers::JOURNALED_INODE, &addr.0).await;
-            let found: Option<Option<FileId>> = self.make_sure(node, answer).await?;
+            let answer = self.ask(node, peers::JOURNALED_INODE, &addr.0).await;
+            let found: Option<Option<FileId>> = unless_gone(answer)?;
             _ = self.cluster.views().wait_for(|view| view.standing(node) != Some(Standing::Expired)).await;
             Ok(found.flatten().filter(|file| file.block() == addr && self.is_plausible(*file)))
         };

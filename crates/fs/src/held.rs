@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use allmend_cluster::Standing;
 use allmend_env::{Instant, failpoint, now, reached, spawn, timeout};
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_format::{FileId, NodeId};
 use futures::future::join_all;
 use rustc_hash::FxHashSet;
 
@@ -82,7 +82,7 @@ impl Fs {
         let answer = spawn(async move {
             let ask = async |files: &[FileId]| match is_me {
                 true => Some(fs.held_here(files.to_vec()).await),
-                false => fs.ask_since(Protocols::HOLDERS, node, peers::HELD, &files).await.ok(),
+                false => fs.ask(node, peers::HELD, &files.to_vec()).await.ok(),
             };
             let answers = tokio::select! {
                 biased;

@@ -61,7 +61,7 @@ mod xattr;
 use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 
-use allmend_cluster::{Channel, Cluster};
+use allmend_cluster::Cluster;
 use allmend_format::NodeId;
 use allmend_locks::Locks;
 use rustc_hash::FxHashMap;
@@ -154,13 +154,13 @@ impl Fs {
         self.kernel.replace(Some(kernel));
     }
 
-    /// Has `answer` answer every question on `channel`.
+    /// Has `answer` answer every such `question`.
     fn serve<Q: DeserializeOwned + 'static, A: Serialize>(
         &self,
-        channel: Channel,
+        question: peers::Question<Q, A>,
         answer: impl AsyncFn(Rc<Fs>, NodeId, Q) -> A + Copy + 'static,
     ) {
-        self.serve_from(self.this.clone(), channel, answer);
+        self.serve_from(self.this.clone(), question, answer);
     }
 
     /// An owning reference, for a task that outlives the call which starts it.

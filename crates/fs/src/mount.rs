@@ -180,12 +180,14 @@ impl Fs {
         self.serve_reclaims();
         self.serve_trash();
         if self.disk.raw().capabilities().await.map_or(true, |it| it.unmap) {
+            self.allocator().hear_of_full_disk();
             let tasks = [
                 env::spawn(self.allocator().share_reserves()),
                 env::spawn(self.allocator().unmap_free_space(unmapping)),
             ];
             self.life.tasks.borrow_mut().extend(tasks);
         }
+        self.cluster.refuse_unserved();
         self.life.tasks.borrow_mut().extend([
             env::spawn(self.allocator().tend_pool()),
             env::spawn(self.allocator().tend_quarantine()),

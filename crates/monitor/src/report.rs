@@ -18,8 +18,6 @@ use serde_json::{Value, json};
 use crate::polled::Polled;
 use crate::{Capacity, http, metrics};
 
-pub(crate) const REPORT: Channel = Channel(64);
-
 /// The most waits, and the most hot locks, in one report.
 const LISTED_MAX: usize = 20;
 
@@ -125,7 +123,7 @@ impl Reporter {
             quotas: Polled::new(QUOTAS_LIFE),
         });
         let this = reporter.clone();
-        fs.cluster().serve_visitors(REPORT, move |_| {
+        fs.cluster().serve_visitors(Channel::Report, move |_| {
             let report = this.fs.upgrade().map(|fs| this.report(&fs));
             let jobs = this.heat.borrow().2.clone();
             Box::pin(async move {

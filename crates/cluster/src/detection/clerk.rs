@@ -21,8 +21,6 @@ use crate::liveness::registrant::Registrant;
 use crate::view::petition::Petition;
 use crate::{Channel, Result};
 
-const PETITIONS: Channel = Channel(3);
-
 /// Among so few, a race is over sooner than a connection to the clerk is made.
 pub(crate) const RACERS_MAX: usize = 96;
 
@@ -93,7 +91,7 @@ pub(crate) async fn serve_as_clerk(node: Rc<Node>) {
     let Node { me, peers, .. } = &*node;
     let sender = Rc::downgrade(peers);
     let send = move |clerk, bytes| {
-        sender.upgrade().iter().for_each(|peers| peers.send(clerk, PETITIONS, Bytes::clone(&bytes)))
+        sender.upgrade().iter().for_each(|peers| peers.send(clerk, Channel::Petitions, Bytes::clone(&bytes)))
     };
     let _ = me.to_clerk.set(Box::new(send));
 
@@ -103,7 +101,7 @@ pub(crate) async fn serve_as_clerk(node: Rc<Node>) {
         inbox.0.borrow_mut().extend(std::iter::from_fn(|| Petition::decode(&mut bytes)).map(|it| (it, from)));
         inbox.1.notify_one();
     };
-    peers.router.on_message(PETITIONS, Rc::new(receive));
+    peers.router.on_message(Channel::Petitions, Rc::new(receive));
     loop {
         desk.1.notified().await;
         let petitions = desk.0.take();

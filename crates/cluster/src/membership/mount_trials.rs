@@ -14,8 +14,6 @@ use crate::admin::check_disk::conclude;
 use crate::sectors::slots;
 use crate::{Channel, Cluster, Result, Standing, Visit};
 
-const DECOYS: Channel = Channel(5);
-
 /// So many members are asked in turn, and each has this long. A mount must not hang on those that have just died.
 const MEMBERS_ASKED: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -29,7 +27,7 @@ impl Cluster {
 
     pub(crate) fn serve_decoys(&self) {
         let disk = self.disk().clone();
-        self.serve_visitors(DECOYS, move |question| {
+        self.serve_visitors(Channel::Decoys, move |question| {
             let disk = disk.clone();
             async move {
                 let login = match postcard::from_bytes(&question) {
@@ -57,7 +55,10 @@ impl OtherMachine for Cluster {
         for (node, address) in &members {
             let ask = async {
                 let mut visit = Visit::open(self.superblock(), *node, *address).await.ok()?;
-                postcard::from_bytes(&visit.ask(DECOYS, &postcard::to_allocvec(decoy).ok()?).await.ok()?).ok()
+                postcard::from_bytes(
+                    &visit.ask(Channel::Decoys, &postcard::to_allocvec(decoy).ok()?).await.ok()?,
+                )
+                .ok()
             };
             match timeout(PATIENCE, ask).await {
                 Ok(Some(Login::NotTried) | None) | Err(_) => {}

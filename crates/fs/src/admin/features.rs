@@ -14,7 +14,7 @@ use allmend_env::{failpoint, sleep};
 use allmend_format::{Feature, Features, Superblock};
 
 use super::orders::Agent;
-use crate::peers::ENABLE;
+use crate::peers::Channel;
 use crate::{Error, Fs, VolumeError, read_superblock};
 
 /// How often to look whether an older node that seems dead has been fenced. The looks are at least a lease apart.
@@ -77,7 +77,7 @@ impl Fs {
 
     /// Turns features on when `allmend features enable` asks. They travel by name, which no release changes.
     pub(crate) fn serve_features(&self) {
-        self.serve_orders(ENABLE, async |fs, names: Vec<String>| {
+        self.serve_orders(Channel::Enable, async |fs, names: Vec<String>| {
             let features: Result<Vec<_>, _> = names.iter().map(|name| name.parse()).collect();
             fs.enable_features(&features.map_err(VolumeError::Unfinished)?).await
         });
@@ -92,7 +92,10 @@ pub async fn order_features(disk: &Disk, features: &[Feature]) -> Result<bool, V
         let slots = outdated(disk, &read_superblock(disk).await?, features).await?;
         return Err(refusal(if slots.is_empty() { std::slice::from_ref(&agent.slot) } else { &slots }));
     }
-    agent.order(ENABLE, &Vec::from_iter(features.iter().map(Feature::to_string))).await.map(|()| true)
+    agent
+        .order(Channel::Enable, &Vec::from_iter(features.iter().map(Feature::to_string)))
+        .await
+        .map(|()| true)
 }
 
 async fn outdated(

@@ -14,7 +14,7 @@ use allmend_format::{GroupId, Slot, Superblock};
 
 use super::orders::Agent;
 use crate::mkfs::format_tables;
-use crate::peers::GROW;
+use crate::peers::Channel;
 use crate::{Fs, VolumeError};
 
 impl Fs {
@@ -43,7 +43,7 @@ impl Fs {
 
     /// Grows the volume when `allmend grow` asks.
     pub(crate) fn serve_growth(&self) {
-        self.serve_orders(GROW, async |fs, slots| fs.grow(slots).await);
+        self.serve_orders(Channel::Grow, async |fs, slots| fs.grow(slots).await);
     }
 }
 
@@ -52,5 +52,5 @@ impl Fs {
 pub async fn order_growth(disk: &Disk, slots: Option<u16>) -> Result<bool, VolumeError> {
     let Some(agent) = Agent::find(disk).await? else { return Ok(false) };
     tracing::info!("node {} ({}) is growing the volume", agent.slot.node(), agent.slot.name);
-    agent.order(GROW, &slots).await.map(|()| true)
+    agent.order(Channel::Grow, &slots).await.map(|()| true)
 }

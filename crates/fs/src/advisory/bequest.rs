@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use allmend_cluster::Standing;
 use allmend_env::{failpoint, random, reached, sleep, timeout};
-use allmend_format::{NodeId, Protocols};
+use allmend_format::NodeId;
 use allmend_locks::Mode;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -21,8 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use super::Locked;
 use super::table::Table;
-use super::trust::{Accepting, Estate, LockedFile, PINNING_WIDTH, POLL, PUTTING_OFF_MAX};
-use crate::peers::{END_TRUST, ENTRUST};
+use super::trust::{Accepting, END_TRUST, ENTRUST, Estate, LockedFile, PINNING_WIDTH, POLL, PUTTING_OFF_MAX};
 use crate::{Error, Fs, Handle, Lock, Result};
 
 /// With two, the locks outlive one of them.
@@ -136,7 +135,7 @@ impl Fs {
         trusts.accepting.set(Accepting::Nobodys);
         trusts.outlast().await;
         trusts.accepting.set(Accepting::OfLowerNodes);
-        while !self.find_trustees(bequest).await? {
+        while !self.find_trustees(bequest).await {
             reached("a node waited for a trustee");
             sleep(5 * POLL).await;
         }
@@ -146,15 +145,14 @@ impl Fs {
     }
 
     /// Asks each member at most once. False if it is worth trying again.
-    async fn find_trustees(&self, bequest: &mut Bequest) -> Result<bool> {
-        let (view, Estate { open, locked, .. }) = (self.cluster.view(), &bequest.estate);
+    async fn find_trustees(&self, bequest: &mut Bequest) -> bool {
+        let view = self.cluster.view();
         if view.members.len() == 1 {
             // The successor of a node whose locks it holds would come in between.
             let is_alone = self.advisory.trusts.is_empty();
             bequest.admissions = is_alone.then(|| self.cluster.admissions());
-            return Ok(is_alone);
+            return is_alone;
         }
-        let others = || view.members.iter().filter(|member| member.node != self.cluster.me());
         let mut candidates = Vec::from_iter(view.active().filter(|node| *node != self.cluster.me()));
         // When all go at once, the highest accept the most. To ask those first keeps the chains of waiting short.
         candidates.sort_unstable_by_key(|node| Reverse(*node));
@@ -164,26 +162,13 @@ impl Fs {
             && !asked.is_empty()
         {
             bequest.trustees.extend(&asked);
-            let ask = |node: &NodeId| self.ask_since(Protocols::TRUSTS, *node, ENTRUST, &bequest.estate);
+            let ask = |node: &NodeId| self.ask(*node, ENTRUST, &bequest.estate);
             let answers = join_all(asked.iter().map(ask)).await;
             for (refuser, _) in asked.iter().zip(answers).filter(|(_, answer)| *answer != Ok(true)) {
                 bequest.trustees.retain(|node| node != refuser);
             }
         }
-        if !bequest.trustees.is_empty() {
-            return Ok(true);
-        }
-        let is_older = |node| self.cluster.protocol_with(node).is_some_and(|it| it < Protocols::TRUSTS);
-        if !others().all(|member| is_older(member.node)) {
-            return Ok(false);
-        }
-        // Files that have names need no keeping.
-        for file in open {
-            if self.getattr(*file).await?.links == 0 {
-                return Err(Error::NoTrustee);
-            }
-        }
-        if locked.is_empty() { Ok(true) } else { Err(Error::NoTrustee) }
+        !bequest.trustees.is_empty()
     }
 
     /// Enters the locks on one file, without asking who is in their way: the trustees are.

@@ -40,6 +40,7 @@ use self::table::{Origin, Table, Ticket};
 pub use self::trust::TRUST_TIME;
 use crate::data::AdvisoryLocks;
 use crate::peers::OBSTACLE;
+use crate::volume::unless_gone;
 use crate::{Error, Fs, Handle, Lock, Result, interrupt};
 
 /// The files on which this node holds locks.
@@ -265,8 +266,9 @@ impl Fs {
         let turn = self.take_lock(Lock::Advisory(file.block()).key(), Mode::Exclusive).await?;
         let asked = self.toward_other_nodes(file, claim);
         let ask = async |node| {
-            let answer: Option<Option<Claim>> =
-                self.unless_unrecoverable(node, self.ask_for_sure(node, OBSTACLE, &(file, &asked))).await??;
+            let answer: Option<Option<Claim>> = unless_gone(
+                self.unless_unrecoverable(node, self.ask(node, OBSTACLE, &(file, &asked))).await?,
+            )?;
             if answer.is_none() {
                 reached("a node's advisory locks ended with it");
             }

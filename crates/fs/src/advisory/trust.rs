@@ -20,8 +20,11 @@ use serde::{Deserialize, Serialize};
 use super::quota::Quota;
 use super::table::{Claim, Origin, Table};
 use super::{Advisory, obstacle_in};
-use crate::peers::{END_TRUST, ENTRUST, EXTENDED, RUNS};
+use crate::peers::{Channel, EXTENDED, Question, RUNS};
 use crate::{Fs, Lock, Result};
+
+pub(super) const ENTRUST: Question<Estate, bool> = Question::new(Channel::Entrust);
+pub(super) const END_TRUST: Question<u64, bool> = Question::new(Channel::EndTrust);
 
 /// How long a successor has to take its locks.
 pub const TRUST_TIME: Duration = Duration::from_secs(30);
@@ -222,7 +225,7 @@ impl Fs {
             tokio::select! {
                 biased;
                 () = pause_for(EXTENDER_WAIT_MAX, ended) => {}
-                Ok(true) = self.ask::<bool>(from, EXTENDED, &news) => {}
+                Ok(true) = self.ask(from, EXTENDED, &news) => {}
             }
         }
         !with_file().is_empty()

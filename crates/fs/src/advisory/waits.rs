@@ -6,14 +6,18 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use allmend_env::{Instant, now, pause_for, spawn, timeout};
-use allmend_format::{FileId, NodeId, Protocols};
+use allmend_format::{FileId, NodeId};
 use tokio::sync::oneshot;
 
 use super::Advisory;
 use super::line::{Line, Place};
 use super::table::{Claim, Origin, Ticket};
-use crate::peers::{ELDER, JOIN_LINE, LEAVE_LINE};
+use crate::peers::{Channel, Question};
 use crate::{Fs, Handle, Result};
+
+const JOIN_LINE: Question<(FileId, Claim, Duration, Ticket), ()> = Question::new(Channel::JoinLine);
+const LEAVE_LINE: Question<Ticket, ()> = Question::new(Channel::LeaveLine);
+const ELDER: Question<(FileId, Claim), Option<(Duration, Claim)>> = Question::new(Channel::Elder).since(12);
 
 /// How long a node waits for a lock to clear on behalf of another node. That node may have died, so this one
 /// answers after this long, and is asked again if the lock is still wanted.
@@ -70,8 +74,7 @@ impl Fs {
         claim: &Claim,
         since: Instant,
     ) -> Option<Claim> {
-        let first =
-            self.ask_since::<Option<(Duration, Claim)>>(Protocols::ELDERS, node, ELDER, &(file, claim)).await;
+        let first = self.ask(node, ELDER, &(file, claim.clone())).await;
         Some(first.ok()?.filter(|(waited, _)| *waited > since.elapsed())?.1)
     }
 
@@ -107,19 +110,18 @@ impl Fs {
     ) -> oneshot::Sender<()> {
         let claim = &self.toward_other_nodes(file, claim);
         let (fs, ticket) = (self.strong(), self.advisory.next_ticket());
-        let ((place, left), question) = (oneshot::channel(), (file, claim, since.elapsed(), ticket));
+        let ((place, left), question) = (oneshot::channel(), (file, claim.clone(), since.elapsed(), ticket));
         spawn(async move {
             _ = left.await;
-            _ = fs.ask::<()>(node, LEAVE_LINE, &ticket).await;
+            _ = fs.ask(node, LEAVE_LINE, &ticket).await;
         });
-        _ = self.ask::<()>(node, JOIN_LINE, &question).await;
+        _ = self.ask(node, JOIN_LINE, &question).await;
         place
     }
 
     /// Keeps places in this node's lines for waiters on other nodes.
     pub(super) fn serve_lines(&self) {
-        type Question = (FileId, Claim, Duration, Ticket);
-        self.serve(JOIN_LINE, async |fs, node, (file, claim, waited, ticket): Question| {
+        self.serve(JOIN_LINE, async |fs, node, (file, claim, waited, ticket)| {
             let (guest, mut left) = oneshot::channel();
             fs.advisory.guests.borrow_mut().insert((node, ticket), guest);
             let place = tokio::select! {

@@ -38,7 +38,7 @@ pub(crate) use handle::{AdvisoryLocks, OpenFile};
 pub(crate) use mapper::Read;
 pub use presence::Presence;
 pub(crate) use presence::{Arrivals, Unregistered};
-pub(crate) use question::{Consulted, Question};
+pub(crate) use question::{Consulted, Inquiry};
 pub use read::joined;
 pub use size_notice::Growth;
 pub use sums::Filled;

@@ -21,6 +21,7 @@ use futures::FutureExt;
 use futures::future::{join, join_all};
 
 use crate::inode::{Exclusive, Inode, Openers};
+use crate::volume::unless_gone;
 use crate::{Fs, Result, interrupt, peers};
 
 const CATCH_UP_BATCH: usize = 64;
@@ -62,7 +63,7 @@ impl Growth {
     async fn tell_openers(self, fs: &Fs) -> Result<()> {
         let Some((file, size, openers)) = self.0 else { return Ok(()) };
         let tell = async |node| {
-            if fs.ask_for_sure(node, peers::EXTENDED, &(file, size)).await? != Some(true) {
+            if unless_gone(fs.ask(node, peers::EXTENDED, &(file, size)).await)? != Some(true) {
                 openers.nodes.borrow_mut().retain(|opener| *opener != node);
             }
             Ok(())
@@ -175,7 +176,7 @@ impl Fs {
         let Some(fs) = self.this.upgrade().filter(|_| !nodes.is_empty()) else { return };
         let tell = spawn(async move {
             let news = (file, size);
-            let tell = |node| fs.ask::<()>(node, peers::SHRUNK, &news);
+            let tell = |node| fs.ask(node, peers::SHRUNK, &news);
             join_all(nodes.into_iter().map(tell)).await;
         });
         // The lock cannot go before mapped pages are written, which the kernel does only once the truncate has returned.

@@ -16,15 +16,15 @@ use std::collections::VecDeque;
 use std::rc::Rc;
 use std::time::Duration;
 
-use allmend_cluster::{Channel, Standing, View};
+use allmend_cluster::{Standing, View};
 use allmend_env::{failpoint, now, reached, sleep, spawn, timeout};
 use allmend_format::{Feature, FileId, NodeId};
-use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::join_all;
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use crate::volume::NoAnswer;
 use crate::{Error, Fs, Lock, Result, peers};
 
 /// If all nodes have answered by then, nobody need ask which are present.
@@ -68,7 +68,7 @@ impl Fs {
     #[allmend_env::boxed]
     pub async fn intend_move(&self, dir: FileId) {
         if !self.locks.is_unheard_of(Lock::File(dir).key()) {
-            self.tell_all(dir, peers::MOVING, peers::encode(&dir)).await;
+            self.tell_all(dir, peers::MOVING, &dir).await;
         }
         failpoint("fs.move.intended").await;
     }
@@ -78,12 +78,17 @@ impl Fs {
     #[allmend_env::boxed]
     pub async fn announce_move(&self, place: &Place) -> bool {
         failpoint("fs.move.before_announcing").await;
-        self.tell_all(place.dir, peers::MOVED, peers::encode(place)).await
+        self.tell_all(place.dir, peers::MOVED, place).await
     }
 
     /// Sends `news`, and says whether those present in `dir` have taken it in.
-    async fn tell_all(&self, dir: FileId, channel: Channel, news: Bytes) -> bool {
-        self.tell_those_present(dir, async |node| self.tell(node, channel, &news).await).await
+    async fn tell_all<Q: Serialize + Clone + 'static>(
+        &self,
+        dir: FileId,
+        question: peers::Question<Q, bool>,
+        news: &Q,
+    ) -> bool {
+        self.tell_those_present(dir, async |node| self.tell(node, question, news).await).await
     }
 
     /// Does `tell` for each node that is present in `dir`, and says whether all agreed.
@@ -130,13 +135,25 @@ impl Fs {
     }
 
     /// Repeats `news` until `node` says that it has been waited for enough. False if it is silent or slow.
-    async fn tell(&self, node: NodeId, channel: Channel, news: &Bytes) -> bool {
+    async fn tell<Q: Serialize + Clone + 'static>(
+        &self,
+        node: NodeId,
+        question: peers::Question<Q, bool>,
+        news: &Q,
+    ) -> bool {
         let overdue = &self.directories.moves.overdue;
         let is_silent = |view: &Rc<View>| view.standing(node).is_none_or(Standing::is_silent);
         let began = now();
         while began.elapsed() < FOLLOWING_MAX {
-            let (mut answer, mut views) =
-                (Box::pin(self.cluster.call(node, channel, news.clone())), self.cluster.views());
+            let (fs, news) = (self.strong(), news.clone());
+            let answer = async move {
+                tokio::select! {
+                    biased;
+                    answer = fs.ask(node, question, &news) => Some(answer),
+                    _ = fs.cluster.stopped() => None,
+                }
+            };
+            let (mut answer, mut views) = (Box::pin(answer), self.cluster.views());
             if overdue.borrow().contains(&node) {
                 return false;
             }
@@ -146,8 +163,9 @@ impl Fs {
                 _ = views.wait_for(is_silent) => return false,
             };
             match heard {
-                Ok(Ok(answer)) if postcard::from_bytes(&answer) == Ok(false) => sleep(ASK_PAUSE).await,
-                Ok(_) => return true,
+                Ok(Some(Ok(false))) => sleep(ASK_PAUSE).await,
+                Ok(Some(Ok(true) | Err(NoAnswer::Gone))) => return true,
+                Ok(_) => return false,
                 Err(_) => {
                     reached("a node was slow to hear that a directory had moved");
                     overdue.borrow_mut().insert(node);

@@ -28,8 +28,11 @@ use super::adopt::Left;
 use super::groups::{Busy, is_stalled};
 use super::lock_waits::without_file_locks;
 use super::ration::{Plan, Ration, Report, Share, Stock, share_out};
-use crate::peers::{RATION, RECLAIM};
+use crate::peers::{Channel, Question};
 use crate::{Error, Lock, Result};
+
+const RECLAIM: Question<Reclaim, Report> = Question::new(Channel::Reclaim);
+const RATION: Question<Ration, ()> = Question::new(Channel::Ration);
 
 /// For this long after it was called in, a node takes no more space than it needs. If space is scarce, it
 /// takes only its ration.
@@ -123,7 +126,7 @@ impl Allocator {
 
         let hand_out = async |(node, ration): (&NodeId, &Ration)| match *node == me {
             true => self.take_ration(ration).await,
-            false => _ = self.ask::<()>(*node, RATION, ration).await,
+            false => _ = self.ask(*node, RATION, ration).await,
         };
         join_all(nodes.iter().zip(&rations).map(hand_out)).await;
         let is_scarce = rations.iter().any(|ration| ration.is_scarce);

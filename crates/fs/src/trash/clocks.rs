@@ -11,7 +11,7 @@ use allmend_env::{self as env, Instant};
 use allmend_format::inode::{Inode, Time};
 use allmend_format::item::CONTENT;
 use allmend_format::trash::{BinClock, Stamp};
-use allmend_format::{FileId, NodeId, Protocols, Slot};
+use allmend_format::{FileId, NodeId, Slot};
 use rustc_hash::FxHashMap;
 
 use super::job::system_time;
@@ -120,7 +120,7 @@ impl Fs {
             Some(answer) => answer,
             None if self.cluster.view().standing(node) != Some(Standing::Active) => return None,
             None => {
-                let (asked, ask) = (env::now(), self.ask_since(Protocols::CLOCKS, node, CLOCK, &()));
+                let (asked, ask) = (env::now(), self.ask(node, CLOCK, &()));
                 let times = env::timeout(PATIENCE, ask).await.ok().and_then(Result::ok);
                 let answer = Answer { node, times, asked, heard: env::now() };
                 clocks.others.borrow_mut().insert(node.slot, answer);

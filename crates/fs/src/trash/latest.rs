@@ -6,9 +6,9 @@
 use std::time::{Duration, SystemTime};
 
 use allmend_env::{self as env, Instant};
+use allmend_format::NodeId;
 use allmend_format::inode::Time;
 use allmend_format::trash::{Record, Stamp};
-use allmend_format::{NodeId, Protocols};
 use futures::future::join_all;
 use tokio::sync::Mutex;
 
@@ -61,7 +61,7 @@ impl Fs {
             let (count, patience) = if is_first { (usize::MAX, PATIENCE) } else { (1, 2 * PATIENCE) };
             let ask = async |node: NodeId| {
                 let is_for_all = !is_first;
-                let ask = self.ask_since::<Option<_>>(Protocols::CLOCKS, node, LATEST_TIME, &is_for_all);
+                let ask = self.ask(node, LATEST_TIME, &is_for_all);
                 Some(Answer {
                     time: env::timeout(patience, ask).await.ok()?.ok()??,
                     heard: env::now(),

@@ -18,6 +18,7 @@ use hashlink::LruCache;
 use rustc_hash::FxBuildHasher;
 
 pub(crate) use self::geometry::read_durable;
+pub(crate) use self::questions::{NoAnswer, unless_gone};
 pub(crate) use self::store::READS_MAX;
 use crate::stats::Counters;
 use crate::{Error, Lock, Result};

@@ -348,12 +348,15 @@ fn a_user_can_hold_only_so_many_locks_and_takes_none_from_another() {
 
 #[test]
 fn no_lock_is_granted_while_its_holder_gives_answers_that_make_no_sense() {
-    const OBSTACLE: allmend_cluster::Channel = allmend_cluster::Channel(30);
+    const OBSTACLE: allmend_cluster::Channel = allmend_cluster::Channel::Obstacle;
     on_volume(256 * MIB, async |rig| {
         let (one, other, file) = two_nodes(rig).await;
         let handle = hold(&one, file, flock(1, Mode::Exclusive)).await;
-        one.run(async |fs| fs.cluster().serve(OBSTACLE, |_, _| Box::pin(async { bytes::Bytes::new() })))
-            .await;
+        one.run(async |fs| {
+            fs.cluster().stop_serving(OBSTACLE);
+            fs.cluster().serve(OBSTACLE, |_, _| Box::pin(async { bytes::Bytes::new() }));
+        })
+        .await;
         let take =
             async move |fs: &Fs| fs.try_lock(&fs.open(file).await?.0, &flock(1, Mode::Exclusive)).await;
         assert!(matches!(other.run(take).await, Err(Error::Unanswered)));
@@ -363,10 +366,11 @@ fn no_lock_is_granted_while_its_holder_gives_answers_that_make_no_sense() {
 
 #[test]
 fn nor_is_a_file_handle_called_stale_while_its_creator_gives_such_answers() {
-    const JOURNALED_INODE: allmend_cluster::Channel = allmend_cluster::Channel(205);
+    const JOURNALED_INODE: allmend_cluster::Channel = allmend_cluster::Channel::JournaledInode;
     on_volume(256 * MIB, async |rig| {
         let (one, other) = (rig.mount().await, rig.mount().await);
         let make = async |fs: &Fs| {
+            fs.cluster().stop_serving(JOURNALED_INODE);
             fs.cluster().serve(JOURNALED_INODE, |_, _| Box::pin(async { bytes::Bytes::new() }));
             put(fs, fs.root(), "new", b"bytes").await.unwrap()
         };

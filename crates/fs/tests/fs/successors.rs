@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use allmend_env::sim::Fault;
 use allmend_env::{random, sleep, timeout};
-use allmend_format::{Feature, Features, Protocols};
+use allmend_format::{Feature, Features};
 use allmend_fs::{Bequest, Claim, Config, Error, FileId, Handle, Locker, Mode, TRUST_TIME};
 use futures::future::join_all;
 
@@ -196,7 +196,7 @@ fn a_writer_gets_their_space_if_there_is_no_other() {
 
 #[test]
 fn they_stay_if_space_is_called_in_and_none_is_lacking() {
-    const RECLAIM: allmend_cluster::Channel = allmend_cluster::Channel(16);
+    const RECLAIM: allmend_cluster::Channel = allmend_cluster::Channel::Reclaim;
     on_volume(256 * MIB, async |rig| {
         let (other, files) = die_with_nameless_files(rig, rejoining(false)).await;
         let (sparer, leader) = (other.run(async |fs| fs.cluster().me()).await, rig.mount().await);
@@ -441,25 +441,21 @@ fn a_node_that_is_alone_keeps_its_locks_and_files_unless_another_has_come_betwee
 }
 
 #[test]
-fn among_older_nodes_a_lock_refuses_the_upgrade_and_one_that_is_revoked_ends_with_its_handle() {
+fn a_lock_whose_bequest_is_revoked_ends_with_its_handle() {
     on_volume(256 * MIB, async |rig| {
-        let mut older = Config::default();
-        older.cluster.protocols = Protocols { oldest: 8, newest: 8 };
-        let (node, older) = (rig.mount().await, rig.mount_with(older).await);
+        let (node, other) = (rig.mount().await, rig.mount().await);
         let file = make(&node, "queue", 0).await;
         let handle = lock(&node, file).await;
         let bequeath = async |handle: Handle| {
             node.run(async move |fs| (fs.bequeath([(NUMBER, &handle)]).await, handle)).await
         };
-        let (refused, handle) = bequeath(handle).await;
-        assert!(matches!(refused, Err(Error::NoTrustee)) && !is_free(&older, file).await);
 
         rig.mount().await;
         sleep(SECOND).await;
         let (bequest, handle) = bequeath(handle).await;
         node.run(async |_| drop(handle)).await;
-        assert!(!is_free(&older, file).await);
+        assert!(!is_free(&other, file).await);
         node.run(async |fs| fs.revoke(&bequest.unwrap()).await).await;
-        assert!(is_free(&older, file).await);
+        assert!(is_free(&other, file).await);
     });
 }

@@ -23,8 +23,11 @@ use crate::inode::txn::{Edit, Role};
 use crate::inode::{Exclusive, Provisional};
 use crate::names::entries::Target;
 use crate::names::scope::Origin;
+use crate::peers::{Channel, Question, SentAs};
 use crate::space::Reservation;
-use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result, peers};
+use crate::{Caller, Error, Fs, Lock, Rename, Renamed, Result};
+
+const FORWARD: Question<Request, (Reply, Reading)> = Question::new(Channel::Forward);
 
 /// The errors that are a call's proper answer. After any other, the asker runs the call itself.
 const REFUSALS: [Error; 10] = [
@@ -72,6 +75,8 @@ enum Reply {
 
 /// A call, the file that its first name is thought to stand for, and its caller.
 type Request = (CallId, Call<'static>, Option<Target>, Credentials);
+
+impl SentAs<Request> for ((CallId, &Call<'_>, Option<Target>, &Credentials), Reading) {}
 
 impl Call<'_> {
     /// What it does, if a convoy could make it.
@@ -144,7 +149,7 @@ impl Fs {
             let (pending_request, request) =
                 (PendingRequest::Forwarded(lane.id.serial), (lane.id, call, guess, &credentials));
             deed::note(|| Deed::Forwarded(lane.id));
-            let reply = self.send_pending_request((owner, pending_request), peers::FORWARD, &request).await?;
+            let reply = self.send_pending_request((owner, pending_request), FORWARD, request).await?;
             failpoint("fs.update.after_answer").await;
             match reply {
                 Some(Reply::Done(files)) => return Ok(Some(files)),
@@ -170,7 +175,7 @@ impl Fs {
     }
 
     pub(super) fn serve_forwarded_calls(&self) {
-        self.serve(peers::FORWARD, async |fs, asker, (id, call, guess, credentials): Request| {
+        self.serve(FORWARD, async |fs, asker, (id, call, guess, credentials): Request| {
             let is_owner = fs.locks.is_sticky(Lock::File(id.dir).key());
             let Some(_turn) = fs.background_turn().filter(|_| is_owner) else {
                 return (Reply::NotOwner, Reading::now());

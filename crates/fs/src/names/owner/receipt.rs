@@ -15,11 +15,11 @@ use allmend_locks::{Mode, Pin};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
-use crate::data::Question;
+use crate::data::Inquiry;
 use crate::inode::Shared;
 use crate::inode::tree::Tree;
 use crate::inode::txn::Edit;
-use crate::{Error, Fs, Lock, Renamed, Result, peers};
+use crate::{Error, Fs, Lock, Renamed, Result};
 
 /// Names one forwarded call, among all that have ever been made.
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -78,8 +78,8 @@ impl Drop for Lane<'_> {
 }
 
 /// Asks for the call's receipt.
-impl Question for CallId {
-    const CHANNEL: Channel = peers::RECEIPT;
+impl Inquiry for CallId {
+    const CHANNEL: Channel = Channel::Receipt;
     type Answer = Option<Renamed>;
 
     async fn answer(&self, fs: &Fs, dir: &Shared) -> Result<Option<Renamed>> {

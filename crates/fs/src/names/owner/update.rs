@@ -20,8 +20,11 @@ use crate::deed::{self, Deed};
 use crate::inode::txn::Edit;
 use crate::inode::{Exclusive, Provisional, now};
 use crate::names::entries::Target;
+use crate::peers::{Channel, Question, SentAs};
 use crate::space::Reservation;
-use crate::{Error, Fs, Renamed, Result, peers};
+use crate::{Error, Fs, Renamed, Result};
+
+const UPDATE: Question<Request, (Verdict, Reading)> = Question::new(Channel::Update);
 
 /// An update that has been overtaken more often than this joins a batch.
 const RENEWALS_MAX: u32 = 2;
@@ -42,6 +45,8 @@ impl Step<'_> {
 }
 
 type Request = (FileId, Description, Vec<Step<'static>>, Reading);
+
+impl SentAs<Request> for ((FileId, &Description, &[Step<'_>]), Reading) {}
 
 /// How an update ended. Only `Done` has changed anything.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -96,8 +101,7 @@ impl Fs {
     ) -> Result<Verdict> {
         let (pending_request, request) = (PendingRequest::Update(witness), (dir, description, steps));
         // The links of an interrupted call must still be resolved. It fails at its next try.
-        let Ok(verdict) = self.send_pending_request((owner, pending_request), peers::UPDATE, &request).await
-        else {
+        let Ok(verdict) = self.send_pending_request((owner, pending_request), UPDATE, request).await else {
             return Ok(Verdict::Declined);
         };
         failpoint("fs.update.after_answer").await;
@@ -119,7 +123,7 @@ impl Fs {
     }
 
     pub(super) fn serve_updates(&self) {
-        self.serve(peers::UPDATE, async |fs, asker, (dir, description, steps, reading): Request| {
+        self.serve(UPDATE, async |fs, asker, (dir, description, steps, reading): Request| {
             let Some(file) = steps.first().and_then(Step::file) else {
                 return (Verdict::Declined, Reading::now());
             };
